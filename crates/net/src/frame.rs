@@ -34,13 +34,28 @@ impl Frame {
 
     /// Encodes a frame with a payload, which is shared and not copied.
     pub fn with_payload(header: &impl Serialize, payload: Bytes) -> Self {
+        Self::of_parts(header, payload, 0)
+    }
+
+    /// Encodes one frame for each of `heads`, whose header goes on with `tail`. That is encoded once.
+    pub fn with_tail(
+        heads: impl IntoIterator<Item = impl Serialize>,
+        tail: &impl Serialize,
+    ) -> Vec<Self> {
+        let tail = Bytes::from(postcard::to_stdvec(tail).expect("messages have known lengths"));
+        heads.into_iter().map(|head| Self::of_parts(&head, tail.clone(), tail.len())).collect()
+    }
+
+    /// The first `tail_bytes` of the payload count as the end of the header.
+    fn of_parts(header: &impl Serialize, payload: Bytes, tail_bytes: usize) -> Self {
         let mut head = Vec::with_capacity(64);
         head.resize(PREFIX_BYTES, 0);
         let mut head = postcard::to_extend(header, head).expect("messages have known lengths");
         let header = &head[PREFIX_BYTES..];
         let mut prefix = Prefix {
-            header_bytes: u32::try_from(header.len()).expect("large data goes in the payload"),
-            payload_bytes: payload.len() as u64,
+            header_bytes: u32::try_from(header.len() + tail_bytes)
+                .expect("large data goes in the payload"),
+            payload_bytes: (payload.len() - tail_bytes) as u64,
             checksum: 0,
         };
         let mut hasher = prefix.hasher();

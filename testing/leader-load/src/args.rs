@@ -1,6 +1,9 @@
 //! The command line.
 
 use clap::Parser;
+use spareline_leader_load::Pace;
+
+use crate::world::ms;
 
 /// Measure what the leader spends on a launch, on steps, on faults and on checkpoints
 #[derive(Parser)]
@@ -18,6 +21,9 @@ pub struct Args {
     /// A host that gets a slot builds its model for this long
     #[arg(long, default_value_t = 0)]
     pub warm_up_ms: u64,
+    /// The rate at which a coordinator can send to hosts
+    #[arg(long, default_value_t = 25)]
+    pub gbit: u64,
     #[arg(long, default_value_t = 4)]
     pub steps: u64,
     /// In these phases the coordinators' work takes no virtual time, which shows what a leader
@@ -39,6 +45,10 @@ pub struct Args {
 }
 
 impl Args {
+    pub fn pace(&self) -> Pace {
+        Pace { ranks: self.ranks, compute: ms(self.compute_ms), warm_up: ms(self.warm_up_ms) }
+    }
+
     pub fn domain_slots(&self) -> u32 {
         self.ranks.min(64)
     }

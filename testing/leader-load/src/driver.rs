@@ -10,11 +10,12 @@ use spareline_coordinator_core::{
     machine::{Effect, Event, LinkId},
     run_state::Change,
 };
+use spareline_leader_load::News;
 use spareline_net::Frame;
 use spareline_protocol::*;
 
 use crate::{
-    host::{News, index_of},
+    hosts::index_of,
     meter::LIVE_BYTES,
     world::{Ev, Input, World},
 };
@@ -34,7 +35,13 @@ fn kind_of(down: &Down) -> &'static str {
     if let Down::Assignments(_) = down {
         return "Assignment";
     }
-    let (Down::To(_, notice) | Down::All(notice)) = down else { return "other" };
+    let (Down::To(_, notice) | Down::All(notice) | Down::Welcomes(_, notice)) = down else {
+        return "other";
+    };
+    kind_of_notice(notice)
+}
+
+fn kind_of_notice(notice: &Notice) -> &'static str {
     match notice {
         Notice::Welcome { .. } => "Welcome",
         Notice::Assignment(_) => "Assignment",
@@ -130,6 +137,7 @@ impl World {
         // Time in which another process had the core does not count.
         let (took, cpu_between) = (began.elapsed(), cpu_time());
         let (decided, leads) = (took.min(cpu_between - cpu_before), coordinator.leader().is_some());
+        let sent_before = self.meter.bytes_out();
         let held = LIVE_BYTES.load(Relaxed) - memory;
         let (mut encoded, mut synced) = (Duration::ZERO, Duration::ZERO);
         let (mut heard, mut bursts) = (Vec::new(), HashMap::<u64, u64>::new());
@@ -167,11 +175,26 @@ impl World {
                         let news = |slot| News::Assigned(Some((slot, shared.group_version)));
                         let hosts = shared.hosts.iter();
                         heard.extend(hosts.map(|it| (index_of(it.0), link.0 as usize, news(it.1))));
-                    } else if let Down::To(host, notice) = down {
-                        section.on_notice(host, &notice);
+                    }
+                    for (host, notice) in down.into_notices() {
+                        section.on_notice(self.now, host, &notice);
                         heard.extend(
                             News::of(notice).map(|it| (index_of(host), link.0 as usize, it)),
                         );
+                    }
+                }
+                Effect::Each(links, notice) => {
+                    let began = Instant::now();
+                    let heads = links.iter().map(|(_, hosts)| Down::head_of_each(hosts));
+                    let frames = Frame::with_tail(heads, &notice);
+                    encoded += began.elapsed();
+                    let out = self.meter.out.entry(kind_of_notice(&notice)).or_default();
+                    let news = News::of(notice);
+                    for ((LinkId(link), hosts), frame) in links.into_iter().zip(frames) {
+                        *out = (out.0 + 1, out.1 + frame.size_bytes() as u64);
+                        *bursts.entry(link).or_default() += frame.size_bytes() as u64;
+                        let to = |host| Some((index_of(host), link as usize, news.clone()?));
+                        heard.extend(hosts.into_iter().filter_map(to));
                     }
                 }
                 Effect::Broadcast(down) => {
@@ -228,8 +251,14 @@ impl World {
         let done = self.now + synced + (decided + encoded) * u32::from(!self.is_free);
         self.nodes[c].free_at = done;
         later.extend((!heard.is_empty()).then_some(Ev::Heard(c, heard)));
-        later.into_iter().for_each(|ev| self.at(done + HOP, ev));
+        let bits = (self.meter.bytes_out() - sent_before) * 8;
+        let sent_by = done.max(self.nodes[c].sent_by) + Duration::from_nanos(bits / self.args.gbit);
+        self.nodes[c].sent_by = sent_by;
+        later.into_iter().for_each(|ev| self.at(sent_by + HOP, ev));
         if leads {
+            if self.args.verbose && decided + encoded > DRAIN_MAX {
+                eprintln!("{:.2?}: one {kind} took {:.0?}", self.now, decided + encoded);
+            }
             let meter = &mut self.meter;
             *meter.cpu.entry(kind).or_default() += decided;
             *meter.cpu.entry("encode").or_default() += encoded;

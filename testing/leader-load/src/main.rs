@@ -5,10 +5,10 @@
 
 mod args;
 mod driver;
-mod host;
+mod hosts;
 mod meter;
 mod phases;
-mod script;
+
 mod world;
 
 use std::process::ExitCode;

@@ -63,6 +63,10 @@ pub struct Meter {
 }
 
 impl Meter {
+    pub fn bytes_out(&self) -> u64 {
+        self.out.values().map(|it| it.1).sum()
+    }
+
     /// Prints the details of a phase, and begins the next.
     pub fn finish(&mut self, phase: String, now: Duration, outcome: &str, is_done: bool) -> Row {
         let (took, cpu) = (now - self.began, self.cpu.values().sum::<Duration>());
@@ -141,7 +145,7 @@ pub fn print_table(rows: &[Row]) {
             commit.map_or(0.0, |it| it.as_secs_f64() * 1e3),
             meter.longest_step.as_secs_f64(),
             meter.elections,
-            meter.out.values().map(|it| it.1).sum::<u64>() as f64 / 1e6,
+            meter.bytes_out() as f64 / 1e6,
             meter.largest_entry / 1000,
             if *is_done { "" } else { "  NOT DONE" },
         );

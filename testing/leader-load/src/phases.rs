@@ -6,6 +6,7 @@ use spareline_coordinator_core::{
     machine::{CommandId, Event},
     run_state::{RunState, Tier},
 };
+use spareline_leader_load::Script;
 use spareline_monitor::status::{
     Detail,
     builder::{KnownCoordinator, StatusBuilder},
@@ -28,7 +29,8 @@ impl World {
                 self.step();
             }
             if self.args.verbose && self.now.as_secs() != (self.now - ms(10)).as_secs() {
-                let slots = self.hosts.iter().filter(|it| it.is_up && it.slot.is_some()).count();
+                let slots =
+                    self.hosts.iter().filter(|it| it.is_up && it.script.slot.is_some()).count();
                 let (inbox, meter) = (self.leader.map(|c| self.nodes[c].inbox.len()), &self.meter);
                 let state =
                     self.state().map(|it| (it.phase(), it.position(), it.participants().len()));
@@ -59,7 +61,9 @@ impl World {
         self.until(|world, _| world.now > at);
         let is_hit = |slot: Slot| slot.group.0 == group && slot.rank.0 >= self.args.ranks - count;
         let all = 0..self.hosts.len() as u32;
-        for h in Vec::from_iter(all.filter(|&h| self.hosts[h as usize].slot.is_some_and(is_hit))) {
+        for h in
+            Vec::from_iter(all.filter(|&h| self.hosts[h as usize].script.slot.is_some_and(is_hit)))
+        {
             self.kill_host(h);
         }
         self.steps(2)
@@ -145,20 +149,19 @@ impl World {
                 for h in 0..self.hosts.len() as u32 {
                     self.kill_host(h);
                     if name == "wipe" {
-                        (self.hosts[h as usize].disk, self.hosts[h as usize].sums) =
-                            Default::default();
+                        self.hosts[h as usize].script = Script::new(self.args.pace());
                     }
                 }
-                (self.unstarted, self.is_restoring) = (0..self.hosts.len() as u32, true);
+                self.unstarted = 0..self.hosts.len() as u32;
                 let is_done = self.until(|_, state| state.committed().0 > last);
-                self.is_restoring = false;
+
                 outcome = format!("{} shards downloaded; ", self.downloads);
                 is_done
             }
             other => panic!("there is no phase {other}"),
         };
         let groups = self.state().map_or(0, |it| it.participants().len());
-        let slots = self.hosts.iter().filter(|it| it.is_up && it.slot.is_some()).count();
+        let slots = self.hosts.iter().filter(|it| it.is_up && it.script.slot.is_some()).count();
         outcome += &match is_done {
             true => "done".into(),
             false => format!(

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    rc::Rc,
+    sync::Arc,
     time::Duration,
 };
 
@@ -11,11 +11,12 @@ use spareline_coordinator_core::{
     machine::{Config, Coordinator, Event, LinkId},
     run_state::RunState,
 };
+use spareline_leader_load::{News, Script, Timer, Turn};
 use spareline_protocol::*;
 
 use crate::{
     args::Args,
-    host::{Host, Link, News},
+    hosts::{Host, Link},
     meter::Meter,
 };
 
@@ -28,15 +29,12 @@ pub enum Ev {
     Serve(usize),
     Input(usize, Box<Event>),
     Heard(usize, Vec<(u32, usize, News)>),
-    Announced(usize, Vec<usize>, LogId, Rc<Round>),
+    Announced(usize, Vec<usize>, LogId, Arc<Round>),
     NewLeader(usize, u64),
     Flush(usize),
     Route(u32),
     TurnOver(u32),
-    Vote(u32, Step),
-    Resynced(u32),
-    Saved(u32, ShardId),
-    Storage(u32, Box<StorageTask>),
+    Timer(u32, Timer),
 }
 
 pub enum Input {
@@ -49,6 +47,8 @@ pub struct Node {
     pub inbox: VecDeque<Input>,
     pub free_at: Now,
     pub serve_at: Now,
+    /// When all that it has sent so far will have left its network interface.
+    pub sent_by: Now,
     /// The inputs that are left of this turn of the driver's drain, and when that began.
     pub drain: Option<(usize, Now)>,
 }
@@ -67,7 +67,7 @@ pub struct World {
     pub unstarted: std::ops::Range<u32>,
     pub arriving: u32,
     pub is_free: bool,
-    pub is_restoring: bool,
+    pub turn: Turn,
     pub voted_at: Now,
     pub committed_at: Option<Now>,
     pub uploads: u32,
@@ -104,6 +104,7 @@ impl World {
                 inbox: VecDeque::new(),
                 free_at: Now::ZERO,
                 serve_at: Now::MAX,
+                sent_by: Now::ZERO,
                 drain: None,
             }
         };
@@ -114,6 +115,7 @@ impl World {
             args.ranks,
             spec.ranks_per_relay()
         );
+        let pace = args.pace();
         let mut world = World {
             args,
             now: Now::ZERO,
@@ -122,13 +124,15 @@ impl World {
             nodes: (0..3).map(node).collect(),
             leader: None,
             term: 0,
-            hosts: (0..count).map(|_| Host::default()).collect(),
+            hosts: (0..count)
+                .map(|_| Host { script: Script::new(pace), ..Host::default() })
+                .collect(),
             links: Vec::new(),
             open_links: Vec::new(),
             unstarted: 0..count,
             arriving: 0,
             is_free: false,
-            is_restoring: false,
+            turn: Turn::default(),
             voted_at: Now::ZERO,
             committed_at: None,
             uploads: 0,
@@ -165,7 +169,7 @@ impl World {
         {
             let members = self.links[link].members.iter().copied();
             for h in Vec::from_iter(members.filter(|&h| u64::from(h) % 5 == nth / 5 % 5)) {
-                self.heartbeat(h);
+                self.run(h, Script::heartbeat);
             }
             self.flush(link);
         }
@@ -199,10 +203,7 @@ impl World {
             Ev::TurnOver(h) => {
                 self.arriving -= u32::from(std::mem::take(&mut self.hosts[h as usize].is_arriving));
             }
-            Ev::Vote(h, step) => self.vote(h, step),
-            Ev::Resynced(h) => self.resynced(h),
-            Ev::Saved(h, id) => self.saved(h, id),
-            Ev::Storage(h, task) => self.storage(h, *task),
+            Ev::Timer(h, timer) => self.on_timer(h, timer),
         }
     }
 

@@ -71,7 +71,8 @@ fn a_covered_host_that_stops_is_the_only_one_blamed() {
     let rows: [Row; 3] = [
         (|node| Fault::Crash { node, disk: Disk::Kept, loses_power: false }, Cause::Closed),
         (Fault::Pause, Cause::Silent),
-        (|node| Fault::Slow(node, 100), Cause::Late),
+        // Its update is slowed too, and must not use up the second that the pass is allowed.
+        (|node| Fault::Slow(node, 5), Cause::Late),
     ];
     for ((fault, cause), rank) in rows.into_iter().flat_map(|row| [2, 4, 7].map(|it| (row, it))) {
         let mut world = at_step(with_leads(8, 8), rank, 8);
@@ -140,12 +141,15 @@ fn a_spare_that_has_got_a_slot_costs_the_section_that_it_is_still_in_nothing() {
         let spares = world.host_nodes().filter(|&it| world.name(it).ends_with("h4")).collect();
         world.inflict(cut(spares, world.coordinator_nodes().chain([lead]).collect()), STEP * 2);
         world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
-        assert_commits(&mut world, 2, STEP);
-        assert_ne!(holder(&world, "g1r3"), node);
-        let mut blamed = blamed(&mut world);
-        // The cut that keeps the spare where it is also keeps it from its group.
-        blamed.retain(|it| *it != ("d1h4".into(), Cause::Unreachable));
-        assert_eq!(blamed, [(world.name(node).to_string(), Cause::Closed)]);
+        let goal = Step(world.committed().0 + 2);
+        world.run_for(STEP * 3 / 2).unwrap();
+        assert!(world.committed().next() == goal && holder(&world, "g1r3") != node);
+        assert_eq!(blamed(&mut world), [(world.name(node).to_string(), Cause::Closed)]);
+        assert_comes(&mut world, STEP * 3 / 2, |it| it.committed() == goal);
+        // The cut that keeps the spare where it is also keeps it from its group, so either end may go.
+        let blamed = blamed(&mut world);
+        let is_end = |it: &str| blamed == [(it.into(), Cause::Unreachable)];
+        assert!(blamed.is_empty() || is_end("d1h4") || is_end("d1h0"), "{blamed:?}");
     }
 }
 

@@ -16,8 +16,9 @@ use crate::{
 };
 
 /// A host's connection is closed when this much is queued for it. The host catches up when it
-/// reconnects.
-const OUTBOX_BYTES_MAX: usize = 4 << 20;
+/// reconnects. In a restore of 480 groups, a section's lanes and lists of sums take 20 MB, and all links
+/// share those bytes.
+const OUTBOX_BYTES_MAX: usize = 64 << 20;
 
 /// One thread takes about a millisecond to send a commit on this many connections.
 const LINKS_PER_WRITER: usize = 24;
@@ -120,5 +121,22 @@ impl OpenLinks {
 
     pub fn take_cut(&mut self) -> Option<LinkId> {
         self.cut.pop()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::{Down, Incarnation, Notice};
+
+    use super::*;
+
+    #[test]
+    fn a_shared_notice_goes_on_the_wire_as_the_whole_message_would() {
+        let (hosts, notice) = (
+            vec![Incarnation(7), Incarnation(u64::MAX)],
+            Notice::Rendezvous { group_version: 300 },
+        );
+        let shared = Frame::with_tail([Down::head_of_each(&hosts)], &notice);
+        assert_eq!(shared[0].to_vec(), Frame::new(&Down::Each(hosts, notice)).to_vec());
     }
 }

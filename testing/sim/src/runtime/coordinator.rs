@@ -185,6 +185,12 @@ impl World {
                 Effect::Down(LinkId(id), down) => {
                     self.send(ConnectionId(id as usize).listener(), Packet::Down(down));
                 }
+                Effect::Each(links, notice) => {
+                    for (LinkId(id), hosts) in links {
+                        let down = spareline_protocol::Down::Each(hosts, notice.clone());
+                        self.send(ConnectionId(id as usize).listener(), Packet::Down(down));
+                    }
+                }
                 Effect::Broadcast(down) => {
                     for id in Vec::from_iter(self.coordinator_mut(node).links.iter().copied()) {
                         self.send(id.listener(), Packet::Down(down.clone()));

@@ -167,6 +167,8 @@ impl HostView {
 pub enum CheckpointAction {
     /// Send a command to a host.
     Tell(HostId, CheckpointCommand),
+    /// Send one command to several hosts.
+    TellEach(Vec<HostId>, CheckpointCommand),
     /// Propose an entry. It may be lost or delayed, so the manager repeats this until the catalog
     /// shows it.
     Propose(CatalogEntry),

@@ -56,7 +56,8 @@ impl LoadSources {
     pub fn send(&mut self, cluster: &ClusterView, actions: &mut Vec<CheckpointAction>) {
         let Some((restore, _)) = self.target else { return };
         self.told.resize(cluster.hosts.count(), 0);
-        let mut work = 0;
+        // Hosts that share no domain with a holder get one of a few lists.
+        let (mut work, mut lists) = (0, BTreeMap::new());
         while self.next < self.told.len() && work < WORK_MAX {
             let host = HostId(self.next as u32);
             let view = cluster.hosts.get(host);
@@ -64,16 +65,27 @@ impl LoadSources {
             if let Some((number, lane)) = slot.and_then(|slot| self.lanes.get(&slot.rank))
                 && std::mem::replace(&mut self.told[self.next], *number) != *number
             {
-                let sources = lane.iter().map(|(shard, holders)| Source {
-                    shard: *shard,
-                    holders: nearest_first(&view, holders),
-                });
-                let load = CheckpointCommand::Load { restore, sources: sources.collect() };
-                actions.push(CheckpointAction::Tell(host, load));
-                work += lane.len();
+                let is_near = lane.iter().flat_map(|it| &it.1).any(|it| it.0 == view.domain);
+                let turns = lane.iter().map(|it| it.1.len()).fold(1, usize::max);
+                let turn = view.slot.map_or(0, |slot| slot.group.index() % turns);
+                let list = || {
+                    work += lane.len();
+                    let sources = lane.iter().map(|(shard, holders)| Source {
+                        shard: *shard,
+                        holders: nearest_first(&view, turn, holders),
+                    });
+                    (Vec::new(), CheckpointCommand::Load { restore, sources: sources.collect() })
+                };
+                lists
+                    .entry((*number, turn, is_near.then_some(host)))
+                    .or_insert_with(list)
+                    .0
+                    .push(host);
             }
             (self.next, work) = (self.next + 1, work + 1);
         }
+        actions
+            .extend(lists.into_values().map(|(hosts, it)| CheckpointAction::TellEach(hosts, it)));
         self.is_unfinished = self.next < self.told.len();
         if !self.is_unfinished {
             self.next = 0;
@@ -83,9 +95,9 @@ impl LoadSources {
 
 /// Orders the holders: the host itself, then its domain, then the rest. Equally near holders are
 /// rotated by group, to spread the load.
-fn nearest_first(view: &HostView, holders: &[(DomainId, Peer)]) -> Vec<Peer> {
+fn nearest_first(view: &HostView, turn: usize, holders: &[(DomainId, Peer)]) -> Vec<Peer> {
     let mut holders = holders.to_vec();
-    let turn = view.slot.map_or(0, |slot| slot.group.index());
+
     let first = turn.checked_rem(holders.len()).unwrap_or(0);
     holders.rotate_left(first);
     holders.sort_by_key(|&(domain, peer)| (peer != view.peer, domain != view.domain));

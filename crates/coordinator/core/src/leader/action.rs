@@ -1,6 +1,6 @@
 //! What the leader asks its coordinator to do.
 
-use spareline_protocol::{Down, HostId, Refusal, Step};
+use spareline_protocol::{Down, HostId, Incarnation, Notice, Refusal, Step};
 
 use super::hosts::{Announcement, LinkId};
 use crate::run_state::Entry;
@@ -13,6 +13,7 @@ pub struct CommandId(pub u64);
 pub(crate) enum Action {
     Propose(Box<Entry>),
     Send(LinkId, Down),
+    Each(Vec<(LinkId, Vec<Incarnation>)>, Notice),
     Broadcast(Down),
     /// Tell every link of the round, in the shortest form that will do there.
     Announce(Box<Announcement>),

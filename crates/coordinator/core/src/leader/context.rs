@@ -67,6 +67,23 @@ impl Context<'_> {
         }
     }
 
+    /// Sends one notice to many hosts. It is encoded once, and goes once on each link.
+    pub fn tell_each(&mut self, hosts: impl IntoIterator<Item = HostId>, notice: Notice) {
+        let process = |host| self.run_state.assignments().host(host).peer.incarnation;
+        let address = |host| Some((self.hosts.link(host)?, process(host)));
+        let mut to = Vec::from_iter(hosts.into_iter().filter_map(address));
+        to.sort_by_key(|it| it.0);
+        match to[..] {
+            [] => {}
+            [(link, host)] => self.tell_at(link, host, notice),
+            _ => {
+                let on_link = |it: &[(LinkId, _)]| (it[0].0, it.iter().map(|it| it.1).collect());
+                let links = to.chunk_by(|a, b| a.0 == b.0).map(on_link).collect();
+                self.act(Action::Each(links, notice));
+            }
+        }
+    }
+
     pub fn tell_at(&mut self, link: LinkId, incarnation: Incarnation, notice: Notice) {
         self.act(Action::Send(link, Down::To(incarnation, notice)));
     }
@@ -84,6 +101,9 @@ impl Context<'_> {
             match action {
                 CheckpointAction::Tell(host, command) => {
                     self.tell(host, Notice::CheckpointCommand(command))
+                }
+                CheckpointAction::TellEach(hosts, command) => {
+                    self.tell_each(hosts, Notice::CheckpointCommand(command))
                 }
                 CheckpointAction::Propose(entry) => {
                     self.act(Action::Propose(Box::new(Entry::Catalog(entry))))

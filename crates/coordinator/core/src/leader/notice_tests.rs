@@ -38,6 +38,12 @@ impl Cluster {
     fn sent(&mut self) -> Vec<(Down, Vec<LinkId>)> {
         let messages = |action| match action {
             Action::Send(link, down) => vec![(down, vec![link])],
+            Action::Each(links, notice) => {
+                let each = links
+                    .into_iter()
+                    .flat_map(|(link, hosts)| hosts.into_iter().map(move |it| (link, it)));
+                each.map(|(link, host)| (Down::To(host, notice.clone()), vec![link])).collect()
+            }
             Action::Announce(it) => it.divide((0..9).map(LinkId)),
             _ => Vec::new(),
         };
@@ -120,6 +126,7 @@ fn only_a_process_that_has_followed_the_run_is_sent_the_steps_that_it_missed() {
             job: None,
         }));
         cluster.leader.on_request(&cluster.run_state, LinkId(8), Incarnation(24), hello);
+        cluster.leader.after_requests(&cluster.run_state);
         let records = cluster.sent().into_iter().find_map(|(down, _)| match down {
             Down::To(_, Notice::Advance { records, .. }) => Some(records.len()),
             _ => None,

@@ -3,7 +3,7 @@
 
 use spareline_protocol::{
     Command, Incarnation, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind, Request,
-    SectionReport,
+    SectionReport, SumReport,
 };
 
 use super::{
@@ -35,6 +35,15 @@ impl Leader {
         }
         match (request, host.filter(|&host| cx.hosts[host].link == Some(link))) {
             (Request::Hello(hello), _) => self.admission.on_hello(cx, link, hello),
+            (Request::SectionSums(sums), _) => {
+                for (host, file, checksum) in sums {
+                    if cx.hosts.link(host) == Some(link) {
+                        let report = SumReport::Written { file, checksum };
+                        cx.storage.on_sums(cx.hosts.view(now, run_state), host, report);
+                    }
+                }
+                self.wake_for_commit();
+            }
             (Request::Report(report), Some(host)) => {
                 if cx.hosts.note_report(now, run_state, host, *report) {
                     cx.clock.wake_now();
@@ -53,10 +62,7 @@ impl Leader {
             }
             (Request::Sums(report), Some(host)) => {
                 cx.storage.on_sums(cx.hosts.view(now, run_state), host, report);
-                // The commit may have been waiting for this report.
-                if cx.hosts.votes().is_complete() && self.proposal.is_none() {
-                    cx.clock.wake_now();
-                }
+                self.wake_for_commit();
             }
             (Request::UpdateFailed(step, why), Some(host)) => {
                 self.recovery.note_failed_update(cx.view(), host, step, &why);
@@ -73,6 +79,18 @@ impl Leader {
                 cx.storage.sums.writes.on_script_waiting(host, step)
             }
             (_, None) => {}
+        }
+    }
+
+    /// Call this after the requests of each message.
+    pub(crate) fn after_requests(&mut self, run_state: &RunState) {
+        self.admission.welcome(&mut self.shared.context(run_state));
+    }
+
+    /// The commit may have been waiting for a report on stored sums.
+    fn wake_for_commit(&mut self) {
+        if self.shared.hosts.votes().is_complete() && self.proposal.is_none() {
+            self.shared.clock.wake_now();
         }
     }
 

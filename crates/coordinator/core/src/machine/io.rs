@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use spareline_consensus::{CommitEvidence, Message, Write};
-use spareline_protocol::{Down, HostId, IssuedCommand, LogId, Refusal, RunId, RunSpec, Step, Up};
+use spareline_protocol::{
+    Down, HostId, Incarnation, IssuedCommand, LogId, Notice, Refusal, RunId, RunSpec, Step, Up,
+};
 
 use super::replicated::Applied;
 pub use crate::leader::{CommandId, LinkId};
@@ -82,6 +84,8 @@ pub enum Effect {
     ToReplica(usize, ReplicaMessage),
     /// Send a message to one host or relay.
     Down(LinkId, Down),
+    /// Send a [`Down::Each`] with this notice on each of these connections.
+    Each(Vec<(LinkId, Vec<Incarnation>)>, Notice),
     /// Send a message on every connection that has sent [`Up::LastSeen`].
     Broadcast(Down),
     /// Send each of these messages on its connections. A step is announced in this way.

@@ -244,6 +244,9 @@ impl Coordinator {
                     leader.on_request(run_state, link, from, request);
                     began_after.into_iter().for_each(|ending| leader.on_new_job(from, ending));
                 }
+                if let Some((leader, run_state)) = self.leading() {
+                    leader.after_requests(run_state);
+                }
             }
             Up::Section(report) => {
                 if let Some((leader, run_state)) = self.leading() {
@@ -366,6 +369,7 @@ impl Coordinator {
                     continue;
                 }
                 Action::Send(link, down) => Effect::Down(link, down),
+                Action::Each(links, notice) => Effect::Each(links, notice),
                 Action::Broadcast(down) => Effect::Broadcast(down),
                 Action::Announce(it) => Effect::Multicast(it.divide(self.links.ids())),
                 Action::Rejected { from, step, why } => {

@@ -58,6 +58,12 @@ impl Driver {
                     self.send_to_peer(peer, CoordinatorMessage::Replica(message));
                 }
                 (Effect::Down(link, down), _) => self.links.send(&[link], &Frame::new(&down)),
+                (Effect::Each(links, notice), _) => {
+                    let heads = links.iter().map(|(_, hosts)| Down::head_of_each(hosts));
+                    for ((link, _), frame) in links.iter().zip(Frame::with_tail(heads, &notice)) {
+                        self.links.send(&[*link], &frame);
+                    }
+                }
                 (Effect::Broadcast(down), _) => {
                     self.links.send(&self.links.ids(), &Frame::new(&down))
                 }

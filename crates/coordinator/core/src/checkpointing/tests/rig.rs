@@ -275,9 +275,11 @@ impl Rig {
                 CheckpointAction::Tell(host, CheckpointCommand::StorageTask(storage_task)) => {
                     self.shard_stores[host.index()].storage_task(storage_task)
                 }
-                CheckpointAction::Tell(host, CheckpointCommand::Load { sources, .. }) => {
-                    self.sources.insert(host, sources);
+                CheckpointAction::TellEach(hosts, CheckpointCommand::Load { sources, .. }) => {
+                    let hosts = hosts.into_iter().filter(|it| !self.deaf.contains(&it.index()));
+                    self.sources.extend(hosts.map(|host| (host, sources.clone())));
                 }
+                other => panic!("{other:?}"),
             }
         }
     }

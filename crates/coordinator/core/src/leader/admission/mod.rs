@@ -6,6 +6,7 @@ mod pending;
 mod rush;
 mod scripts;
 mod settings;
+mod welcome;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,8 +20,9 @@ use self::{
     pending::{PendingJoin, PendingJoins, reject},
     rush::Rush,
     settings::UnloggedSettings,
+    welcome::Welcomes,
 };
-use super::{LinkId, View, context::Context, notify};
+use super::{LinkId, View, context::Context};
 use crate::run_state::{Change, Entry, Role};
 
 const JOINS_PER_ENTRY_MAX: usize = 2048;
@@ -36,6 +38,7 @@ pub(super) struct Admission {
     settings: UnloggedSettings,
     pub rush: Rush,
     has_joined: bool,
+    welcomes: Welcomes,
 }
 
 impl Admission {
@@ -143,7 +146,7 @@ impl Admission {
             if run_state.has_outdated_script(host) && !is_dismissed {
                 return cx.tell_at(link, incarnation, Notice::Refused(scripts::outdated()));
             }
-            welcome(cx, host, link, *hello);
+            self.welcomes.open(cx, host, link, *hello);
         } else if hello.model.is_none() {
             cx.tell_at(link, incarnation, Notice::Refused(forgotten(&hello)));
         } else if let Some(waiting) = self.pending_joins.get_mut(&incarnation) {
@@ -158,6 +161,11 @@ impl Admission {
                 cx.clock.wake_now();
             }
         }
+    }
+
+    /// Answers the hellos that this event has brought, or whose hosts it has admitted.
+    pub fn welcome(&mut self, cx: &mut Context) {
+        self.welcomes.send(cx);
     }
 
     /// Records that the job of a host that waits to join was started after this entry.
@@ -204,7 +212,7 @@ impl Admission {
                 if let Some(join) =
                     self.pending_joins.remove(&assignments.host(host).peer.incarnation)
                 {
-                    welcome(cx, host, join.link, *join.hello);
+                    self.welcomes.open(cx, host, join.link, *join.hello);
                 }
             }
             Change::ScriptEdited => {
@@ -243,44 +251,6 @@ pub(super) fn on_hung_up(cx: &mut Context, name: &str) {
     if let Some(host) = host.filter(|&host| cx.hosts[host].number == 0) {
         cx.hosts.disconnect(cx.run_state, host, true);
     }
-}
-
-fn welcome(cx: &mut Context, host: HostId, link: LinkId, hello: Hello) {
-    let Context { now, run_state, .. } = *cx;
-    if hello.session < cx.hosts[host].number {
-        return;
-    }
-    let Hello { session, heard, .. } = hello;
-    let is_new_process = hello.model.is_some();
-    cx.hosts.open_session(now, run_state, host, link, hello);
-    cx.storage.checkpoints.on_welcome(host);
-    let (run, spec, log_id) =
-        (run_state.run(), Box::new(run_state.spec().clone()), run_state.log_id());
-    let versions = run_state.settings_versions();
-    let settings =
-        if is_new_process && versions.len() > 1 { versions.to_vec() } else { Vec::new() };
-    cx.tell(
-        host,
-        Notice::Welcome {
-            session,
-            host,
-            run,
-            spec,
-            settings,
-            log_id,
-            has_distinct_seeds: run_state.has_distinct_seeds(),
-            first_batch_size: run_state.model().and_then(|it| it.first_batch_size()),
-        },
-    );
-    notify::tell_changes(cx, [host]);
-    // A host uses only the steps that follow on from its last one, and a new process has no state.
-    let records = if is_new_process { Vec::new() } else { run_state.records_since(heard) };
-    cx.tell(
-        host,
-        Notice::Advance { log_id, records, first_rank: Rank(0), round: run_state.round().into() },
-    );
-    notify::discard_if_outvoted(cx, host);
-    notify::tell_if_dismissed(cx, host);
 }
 
 fn name_taken(hello: &Hello) -> Refusal {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{GroupSet, HostId, Now};
+use spareline_protocol::Now;
 
 use crate::{leader::View, run_state::Change};
 
@@ -54,27 +54,16 @@ impl Rush {
         takes
     }
 
-    /// The hosts that must hear at once of what these changes mean for them.
-    pub fn audience(&self, view: View, changes: &[Change]) -> Vec<HostId> {
-        let arrival = |change: &Change| match *change {
-            Change::Joined(host) | Change::Assigned { host, .. } => Some(host),
-            _ => None,
-        };
-        let arrivals: Option<Vec<_>> = changes.iter().map(arrival).collect();
-        let Some(mut hosts) = arrivals.filter(|_| self.is_on(view) && self.has_decided) else {
-            return view.run_state.assignments().hosts().map(|(host, _)| host).collect();
-        };
-        let groups: GroupSet = hosts.iter().filter_map(|&host| view.group(host)).collect();
-        hosts.extend(groups.iter().flat_map(|group| view.members(group)));
-        // These may have a relay now.
-        hosts.extend(view.all_speakers().filter(|&host| !view.session(host).relayed));
-        hosts
+    /// Whether these changes are the rush's own, and so have taken no host's slot.
+    pub fn has_made(&self, view: View, changes: &[Change]) -> bool {
+        let is_arrival = |it: &Change| matches!(it, Change::Joined(_) | Change::Assigned { .. });
+        self.is_on(view) && self.has_decided && changes.iter().all(is_arrival)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{GroupId, Identity, LogId, PlacementHint, RunId, RunSpec};
+    use spareline_protocol::{GroupId, HostId, Identity, LogId, PlacementHint, RunId, RunSpec};
 
     use super::*;
     use crate::{

@@ -18,9 +18,7 @@ impl HostTable {
         let SectionReport { strides, released, covered, samples, longest_silence, longest_gap } =
             report;
         // A lead may not know yet that a member has begun a session elsewhere.
-        let is_member = |it: &Self, host: HostId| {
-            it.sessions.get(host.index()).is_some_and(|session| session.link == Some(link))
-        };
+        let is_member = |it: &Self, host| it.link(host) == Some(link);
         let is_covered = |it: &Self, host| is_member(it, host) && it.sections.of(host).is_some();
 
         let section = self.sections.at(link);
@@ -84,6 +82,11 @@ impl HostTable {
     pub fn silent_for(&self, now: Now, host: HostId) -> Duration {
         let section = self.sections.of(host);
         now.saturating_sub(section.map_or_else(|| self[host].heard_at, |it| it.reported_at))
+    }
+
+    /// The link of the host's session. For a covered host, this spares the visit to that.
+    pub fn link(&self, host: HostId) -> Option<LinkId> {
+        self.sections.of(host).map_or_else(|| self.sessions.get(host.index())?.link, |it| it.link)
     }
 
     /// Call this once the link's hosts have been disconnected.

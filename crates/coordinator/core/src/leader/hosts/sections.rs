@@ -13,6 +13,7 @@ use crate::run_state::RunState;
 
 #[derive(Debug, Default)]
 pub(super) struct Section {
+    pub link: Option<LinkId>,
     pub reported_at: Now,
     /// Its lead had heard each covered host since then.
     pub heard_since: Now,
@@ -89,7 +90,9 @@ impl Sections {
 
     pub fn cover(&mut self, run_state: &RunState, link: LinkId, host: HostId) {
         self.by_host[host.index()] = Some(self.index(link));
-        self.at(link).covered.insert(host);
+        let section = self.at(link);
+        section.link = Some(link);
+        section.covered.insert(host);
         self.set_speaking(run_state, host, false);
     }
 

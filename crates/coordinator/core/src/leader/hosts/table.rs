@@ -12,7 +12,7 @@ use super::{
     group::GroupSummary,
     section_votes::LatestVotes,
     sections::Sections,
-    sent_lanes::SentLanes,
+    sent_lanes::SentLane,
     sessions::{LinkId, Session, Told},
     timing::TimingStats,
     votes::Votes,
@@ -22,6 +22,9 @@ use crate::run_state::{Change, RunState};
 /// A new leader waits this much longer than its heartbeat timeout, for each host in the run, before
 /// it counts any host as silent.
 const HELLO_TIME_PER_HOST: Duration = Duration::from_micros(50);
+
+/// A poll of this many speakers takes about 20 ms.
+const CROWD: usize = 16_384;
 
 #[derive(Debug)]
 pub(crate) struct HostTable {
@@ -33,7 +36,14 @@ pub(crate) struct HostTable {
     votes: Votes,
     pub(super) latest_votes: LatestVotes,
     once_signalled: BTreeSet<HostId>,
-    pub sent_lanes: SentLanes,
+    /// By rank.
+    pub sent_lanes: Vec<SentLane>,
+    /// By group, the version that all of its hosts have been told of.
+    pub sent_groups: Vec<u64>,
+    /// The hosts that may know of a keeper for their sums, some of them twice.
+    pub may_have_keeper: Vec<HostId>,
+    /// When the hosts of the previous leader have had their time to say hello.
+    awaited_until: Now,
     pub timing: TimingStats,
     pub built: BuiltModels,
 }
@@ -61,10 +71,22 @@ impl HostTable {
             votes: Votes::new(run_state),
             latest_votes: LatestVotes::default(),
             once_signalled: BTreeSet::new(),
-            sent_lanes: SentLanes::default(),
+            sent_lanes: vec![SentLane::default(); run_state.spec().hosts_per_group as usize],
+            sent_groups: run_state
+                .spec()
+                .group_ids()
+                .map(|it| run_state.assignments().group_version(it))
+                .collect(),
+            may_have_keeper: Vec::new(),
+            awaited_until: heard_at,
             timing: TimingStats::new(now, run_state.spec(), run_state.timings()),
             built: BuiltModels::default(),
         }
+    }
+
+    /// Whether this leader is new, and the leads of a large run have yet to cover their members.
+    pub fn is_gathering(&self, now: Now) -> bool {
+        now < self.awaited_until && self.speaker_count() > CROWD
     }
 
     /// How many hosts have ever joined.
@@ -144,6 +166,7 @@ impl HostTable {
         hello: Hello,
     ) {
         self.release(run_state, host);
+        self.may_have_keeper.push(host);
         self.built.note(run_state, host, hello.report.built);
         let record = run_state.assignments().host(host);
         let assigned = record.slot().zip(run_state.group_version_of(host));
@@ -164,6 +187,7 @@ impl HostTable {
         };
         if let Some(slot) = record.slot() {
             self.groups[slot.group.index()].set_called(false);
+            self.sent_lanes[slot.rank.index()].sum_sources = None;
         }
         self.summarize(run_state, host);
     }

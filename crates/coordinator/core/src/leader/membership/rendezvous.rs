@@ -49,11 +49,11 @@ pub(crate) fn start_rendezvous(cx: &mut Context) {
             || view.is_every_rank(group, is_there)
             || view.speakers(group).any(|host| view.is_in_rendezvous(host))
         {
-            for &host in members.iter().flatten() {
-                if cx.hosts.told(host).rendezvous.replace(group_version) != Some(group_version) {
-                    cx.tell(host, Notice::Rendezvous { group_version });
-                }
-            }
+            let is_due = |&it: &HostId| {
+                cx.hosts.told(it).rendezvous.replace(group_version) != Some(group_version)
+            };
+            let hosts = Vec::from_iter(members.iter().flatten().copied().filter(is_due));
+            cx.tell_each(hosts, Notice::Rendezvous { group_version });
             cx.hosts.note_called(group);
         }
     }

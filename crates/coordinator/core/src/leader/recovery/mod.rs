@@ -22,7 +22,7 @@ use super::{
     action::CommandId,
     context::Context,
     faults::response::reconfigure,
-    notify,
+    lanes,
     verification::{Verification, states::settle},
 };
 use crate::run_state::{Change, Entry, FailedUpdate, Membership, Phase, RunState};
@@ -68,7 +68,7 @@ impl Recovery {
 
     /// Sends the next batch of the lanes that the end of a pause waits for. Returns whether more are left.
     pub fn is_telling_lanes(&mut self, cx: &mut Context) -> bool {
-        self.owes_lanes = self.owes_lanes && !notify::tell_lanes(cx);
+        self.owes_lanes = self.owes_lanes && !lanes::tell_some(cx);
         if self.owes_lanes {
             cx.clock.wake_now();
         }

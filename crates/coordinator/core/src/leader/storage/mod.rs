@@ -1,8 +1,10 @@
 //! What is on the hosts' disks: checkpoints, which the [`CheckpointManager`] decides about, and stored
 //! sums. Nearly every part asks about those, so they come with the context.
 
+mod by_host;
 mod host_lookup;
 mod stored_sums;
+mod stripes;
 mod sum_holders;
 mod sum_writes;
 

@@ -4,17 +4,14 @@
 //! A replay hardly waits for a missing sum before it computes the step, since that may give the very
 //! same bits. Only if it does not are absent hosts worth waiting for, which `impasse` does.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
     Generation, HostId, Notice, Now, Rank, RestoreId, Step, StoredSum, StoredSumsMode, SumFile,
-    SumHandling, SumReport, SumSource, Timeouts,
+    SumHandling, SumReport, SumSource, SumSpan, Timeouts,
 };
 
-use super::sum_writes::SumWrites;
+use super::{by_host::ByHost, sum_holders::lacking, sum_writes::SumWrites};
 use crate::{
     leader::View,
     run_state::{Entry, RunState, WrittenSum},
@@ -47,13 +44,12 @@ pub(crate) struct SumTracker {
     save_requested_at: Option<Step>,
 
     /// What each host last said is on its disk, and the restore that it knew of then.
-    inventories: BTreeMap<HostId, (RestoreId, SumSource)>,
-    /// For each rank, the hosts that have ever listed a file of it.
-    holders: BTreeMap<Rank, BTreeSet<HostId>>,
+    inventories: ByHost<(RestoreId, SumSource)>,
+    /// By rank, how often its files have changed in `inventories`, and the hosts that list any.
+    holders: Vec<(u64, Vec<HostId>)>,
     /// The latest round whose sum was found to be at hand.
     found_for: Option<(Step, Generation)>,
-    /// For each rank, how often its files have changed in `inventories`.
-    versions: BTreeMap<Rank, u64>,
+
     /// The step that a participant last reported as unreadable, and when.
     unreadable: Option<(Step, Now)>,
     /// Since when the replay has been unable to load a sum. Consecutive steps share one wait.
@@ -63,29 +59,36 @@ pub(crate) struct SumTracker {
 /// Logging the sums that hosts write.
 impl SumTracker {
     pub fn on_report(&mut self, view: View, host: HostId, report: SumReport) {
-        let record = view.run_state.assignments().host(host);
         self.writes.on_report(view, host, &report);
         match report {
             SumReport::Written { .. } => drop(self.failures.remove(&host)),
             SumReport::Writing(_) => {}
             SumReport::NotWritten(_, why) => drop(self.failures.insert(host, (view.now, why))),
             SumReport::Inventory { restore, spans } => {
-                for span in &spans {
-                    self.holders.entry(span.first.rank).or_default().insert(host);
-                }
-                let source = SumSource { holder: record.peer, spans };
-                let former = self.inventories.insert(host, (restore, source.clone()));
-                let former = former.map(|(_, source)| source);
-                if former.as_ref() != Some(&source) {
-                    let spans = former.into_iter().flat_map(|it| it.spans).chain(source.spans);
-                    spans.for_each(|span| *self.versions.entry(span.first.rank).or_default() += 1);
-                }
+                self.on_inventory(view, host, restore, spans)
             }
             SumReport::Unreadable { .. } if !view.participates(host) => {}
             // A sum is given up only after a whole wait in which no more of it has arrived.
             SumReport::Unreadable { has_progressed: true, .. } => self.reset_wait(),
             SumReport::Unreadable { step, .. } => self.unreadable = Some((step, view.now)),
         }
+    }
+
+    fn on_inventory(&mut self, view: View, host: HostId, restore: RestoreId, spans: Vec<SumSpan>) {
+        self.holders.resize(view.run_state.spec().hosts_per_group as usize, Default::default());
+        let source = SumSource { holder: view.run_state.assignments().host(host).peer, spans };
+        let former = self.inventories.entry(host).take().map(|(_, source)| source);
+        if former.as_ref() != Some(&source) {
+            let gone = former.iter().flat_map(|it| &it.spans).map(|it| (it, false));
+            for (span, is_listed) in gone.chain(source.spans.iter().map(|it| (it, true))) {
+                let Some((version, hosts)) = self.holders.get_mut(span.first.rank.index()) else {
+                    continue;
+                };
+                *version += 1;
+                if is_listed { hosts.push(host) } else { hosts.retain(|&it| it != host) }
+            }
+        }
+        *self.inventories.entry(host) = Some((restore, source));
     }
 
     pub fn delays_commit(&self, view: View) -> bool {
@@ -131,7 +134,7 @@ impl SumTracker {
 impl SumTracker {
     /// Changes whenever [`Self::sources`] does.
     pub fn version(&self, rank: Rank) -> u64 {
-        self.versions.get(&rank).copied().unwrap_or_default()
+        self.holders.get(rank.index()).map_or(0, |it| it.0)
     }
 
     /// Tells the hosts of a lane where the stored sums of that lane are.
@@ -141,9 +144,15 @@ impl SumTracker {
             let spans: Vec<_> = spans.copied().collect();
             (!spans.is_empty()).then_some(SumSource { holder: source.holder, spans })
         };
-        let holders = self.holders.get(&rank).into_iter().flatten();
+        let mut holders = self.holders.get(rank.index()).map(|it| it.1.clone()).unwrap_or_default();
+        holders.sort();
+        holders.dedup();
         Notice::SumSources(
-            holders.map(|host| &self.inventories[host]).filter_map(of_rank).collect(),
+            holders
+                .into_iter()
+                .filter_map(|host| self.inventories.get(host))
+                .filter_map(of_rank)
+                .collect(),
         )
     }
 
@@ -186,22 +195,10 @@ impl SumTracker {
     }
 
     fn missing_file(&self, view: View, step: Step, sum: &StoredSum) -> Option<SumFile> {
-        let mut at_hand =
-            Vec::from_iter(sum.lanes.iter().map(|it| vec![false; it.stripes as usize]));
-        for (&host, (_, source)) in &self.inventories {
-            for SumFile { generation, rank, stripe, .. } in
-                source.spans.iter().filter_map(|it| it.file(step))
-            {
-                let lane = at_hand.get_mut(rank.index());
-                let lane = lane
-                    .filter(|it| generation == sum.generation && it.len() == stripe.of as usize);
-                if let Some(is_at_hand) = lane.and_then(|it| it.get_mut(stripe.index as usize)) {
-                    *is_at_hand = *is_at_hand || is_from_live_process(view, host, source);
-                }
-            }
-        }
-        let mut files = view.run_state.spec().ranks().flat_map(|rank| sum.files(step, rank));
-        files.find(|file| !at_hand[file.rank.index()][file.stripe.index as usize])
+        let disks =
+            self.inventories.iter().filter(|&(host, it)| is_from_live_process(view, host, &it.1));
+        let spans = disks.flat_map(|(_, (_, source))| &source.spans);
+        lacking(sum, step, spans.filter_map(|it| it.file(step))).next()
     }
 
     /// Whether the log lists a sum of this step, and live hosts list all of its files.
@@ -213,12 +210,9 @@ impl SumTracker {
 
     /// Whether the host has listed its disk since the latest restore.
     pub fn has_reported(&self, view: View, host: HostId) -> bool {
-        self.is_reachable(view, host) && self.inventories[&host].0 == view.run_state.restore()
-    }
-
-    /// Whether the process that sent the host's inventory is alive.
-    fn is_reachable(&self, view: View, host: HostId) -> bool {
-        self.inventories.get(&host).is_some_and(|it| is_from_live_process(view, host, &it.1))
+        self.inventories.get(host).is_some_and(|(restore, source)| {
+            *restore == view.run_state.restore() && is_from_live_process(view, host, source)
+        })
     }
 
     /// What an operator should know, one sentence each.
@@ -257,7 +251,7 @@ fn is_from_live_process(view: View, host: HostId, source: &SumSource) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{Chunk, GroupId, StoredLane, SumSpan};
+    use spareline_protocol::{Chunk, GroupId, StoredLane};
 
     use super::*;
     use crate::{

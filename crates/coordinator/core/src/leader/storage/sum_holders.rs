@@ -8,8 +8,11 @@ use std::{
     time::Duration,
 };
 
-use spareline_protocol::{HostId, Now, Peer, Slot, Step, SumFile, SumReport, SumSpan};
+use spareline_protocol::{
+    HostId, Now, Peer, Rank, Slot, Step, StoredSum, SumFile, SumReport, SumSpan,
+};
 
+use super::by_host::ByHost;
 use crate::{
     leader::{Presence, View},
     run_state::RunState,
@@ -22,7 +25,7 @@ const SEARCH_GAP_PER_HOST: Duration = Duration::from_micros(100);
 #[derive(Debug, Default)]
 pub(crate) struct SumHolders {
     /// Each host's files, and the process that has listed its disk.
-    disks: BTreeMap<HostId, (Option<Peer>, Vec<SumSpan>)>,
+    disks: ByHost<(Option<Peer>, Vec<SumSpan>)>,
     /// For a leaving host that has never reported to this leader, the last step that it can have.
     unheard_until: BTreeMap<HostId, Step>,
     /// The latest step of which no live host has some stripe, at the last search.
@@ -32,7 +35,7 @@ pub(crate) struct SumHolders {
 
 impl SumHolders {
     pub fn on_report(&mut self, view: View, host: HostId, report: &SumReport) {
-        let (listed_by, spans) = self.disks.entry(host).or_default();
+        let (listed_by, spans) = self.disks.entry(host).get_or_insert_default();
         match *report {
             SumReport::Inventory { spans: ref listed, .. } => {
                 *listed_by = Some(view.run_state.assignments().host(host).peer);
@@ -55,13 +58,13 @@ impl SumHolders {
     /// Whether the host's present process has listed its disk.
     pub fn has_reported(&self, view: View, host: HostId) -> bool {
         let peer = view.run_state.assignments().host(host).peer;
-        self.disks.get(&host).is_some_and(|(listed_by, _)| *listed_by == Some(peer))
+        self.disks.get(host).is_some_and(|(listed_by, _)| *listed_by == Some(peer))
     }
 
     /// The latest step after the newest checkpoint of which the host has a stripe, or may have one.
     pub fn last_needed_on(&mut self, view: View, host: HostId) -> Option<Step> {
         let (run_state, saved) = (view.run_state, view.run_state.replay_start());
-        if self.disks.get(&host).is_none_or(|(listed_by, _)| listed_by.is_none()) {
+        if self.disks.get(host).is_none_or(|(listed_by, _)| listed_by.is_none()) {
             let until = *self.unheard_until.entry(host).or_insert(run_state.committed());
             let steps = run_state.stored_sums().after(saved).map(|(step, _)| step);
             return steps.take_while(|&step| step <= until).last();
@@ -77,7 +80,7 @@ impl SumHolders {
             let (first, last) = (span.first.step.max(saved.next()), span.last);
             (first.0..=last.min(run_state.committed()).0).rev().map(Step).find(has_committed)
         };
-        self.disks.get(&host)?.1.iter().filter_map(last_of).max()
+        self.disks.get(host)?.1.iter().filter_map(last_of).max()
     }
 
     /// Those of `leavers` that must stay, so that a replay from the second newest checkpoint keeps a
@@ -92,7 +95,7 @@ impl SumHolders {
         if leavers.is_empty() || steps_of.is_empty() {
             return Vec::new();
         }
-        let (at_hand, mut going) = (self.stripes_at_hand(view), BTreeSet::new());
+        let (at_hand, mut going) = (by_stripe(self.at_hand(view)), BTreeSet::new());
         let must_stay = |&host: &HostId| {
             going.insert(host);
             let is_last_copy = |span: &SumSpan| {
@@ -104,7 +107,7 @@ impl SumHolders {
                 let others = copies.filter(|(holder, _)| !going.contains(holder));
                 first <= last && last_gap(others.map(|it| it.1), first, last).is_some()
             };
-            let is_needed = match self.disks.get(&host) {
+            let is_needed = match self.disks.get(host) {
                 Some((Some(_), spans)) => spans.iter().any(is_last_copy),
                 _ => self
                     .unheard_until
@@ -116,18 +119,13 @@ impl SumHolders {
         leavers.into_iter().filter(must_stay).collect()
     }
 
-    /// The files of the live hosts that the run has not dismissed, by stripe. What an earlier process
+    /// The files of the live hosts that the run has not dismissed. What an earlier process
     /// of a host has listed does not count, because the host may have come back with another disk.
-    fn stripes_at_hand(&self, view: View) -> BTreeMap<SumFile, Vec<(HostId, &SumSpan)>> {
-        let mut at_hand = BTreeMap::<_, Vec<_>>::new();
+    fn at_hand(&self, view: View) -> Vec<(HostId, &SumSpan)> {
         let counts =
             |host| view.is_alive(host) && !view.is_dismissed(host) && self.has_reported(view, host);
-        for (&host, (_, spans)) in self.disks.iter().filter(|(host, _)| counts(**host)) {
-            for span in spans {
-                at_hand.entry(stripe_of(span.first)).or_default().push((host, span));
-            }
-        }
-        at_hand
+        let disks = self.disks.iter().filter(|&(host, _)| counts(host));
+        disks.flat_map(|(host, (_, spans))| spans.iter().map(move |it| (host, it))).collect()
     }
 
     /// A step that a checkpoint should include, because every holder of one of its stripes is gone.
@@ -135,8 +133,9 @@ impl SumHolders {
         if view.now < self.next_search_at {
             return None;
         }
-        self.next_search_at =
-            view.now + SEARCH_GAP.max(SEARCH_GAP_PER_HOST * self.disks.len() as u32);
+        self.next_search_at = view.now
+            + SEARCH_GAP
+                .max(SEARCH_GAP_PER_HOST * view.run_state.assignments().hosts().len() as u32);
         self.lost = self.last_lost(view);
         self.lost.filter(|_| view.run_state.spec().checkpoint_every_steps > 0)
     }
@@ -163,23 +162,27 @@ impl SumHolders {
         {
             return None;
         }
-        let at_hand = self.stripes_at_hand(view);
+        let at_hand = self.at_hand(view);
         // Consecutive steps of one generation have the same stripes, and are checked together.
         let needed: Vec<_> = run_state.stored_sums().after(run_state.replay_start()).collect();
         let alike = needed
             .chunk_by(|(a, of_a), (b, of_b)| a.next() == *b && of_a.generation == of_b.generation);
         alike.rev().find_map(|steps| {
             let ((first, sum), (last, _)) = (steps[0], steps[steps.len() - 1]);
-            let files = run_state.spec().ranks().flat_map(|rank| sum.files(first, rank));
+            // Nearly every stripe has a holder with all of these steps.
+            let whole =
+                at_hand.iter().filter_map(|(_, it)| it.file(first).filter(|_| it.last >= last));
+            let files = lacking(sum, first, whole);
+            let at_hand = LazyCell::new(|| by_stripe(at_hand.clone()));
             let spans = |file| at_hand.get(&stripe_of(file)).into_iter().flatten().map(|it| it.1);
             files.filter_map(|file| last_gap(spans(file), first, last)).max()
         })
     }
 }
 
-/// Each participant with the host that should keep a copy of its stripes, if all participants of its
-/// lane are on one machine. That host is on another machine, and has another rank if possible.
-pub(crate) fn keepers(view: View) -> Vec<(HostId, Option<HostId>)> {
+/// The participants of each lane that is on one machine, with the host that should keep a copy of their
+/// stripes. That host is on another machine, and has another rank if possible.
+pub(crate) fn keepers(view: View) -> BTreeMap<HostId, Option<HostId>> {
     let (assignments, participants) = (view.run_state.assignments(), view.run_state.participants());
     let place = |host| (assignments.host(host).domain, assignments.host(host).machine);
     let rank_of = |host| assignments.host(host).role.target_slot().map(|slot| slot.rank);
@@ -198,14 +201,36 @@ pub(crate) fn keepers(view: View) -> Vec<(HostId, Option<HostId>)> {
         let mut apart = in_turn.filter(|&it| place(it) != place(host));
         apart.clone().find(|&it| rank_of(it) != rank_of(host)).or_else(|| apart.next())
     };
-    let mut keepers = Vec::new();
+    let mut keepers = BTreeMap::new();
     for rank in view.run_state.spec().ranks() {
         let lane = participants.iter().filter_map(|group| assignments.holder(Slot { group, rank }));
         let first = lane.clone().next().map(place);
-        let is_on_one = lane.clone().all(|host| Some(place(host)) == first);
-        keepers.extend(lane.map(|host| (host, is_on_one.then(|| keeper(host)).flatten())));
+        if lane.clone().all(|host| Some(place(host)) == first) {
+            keepers.extend(lane.map(|host| (host, keeper(host))));
+        }
     }
     keepers
+}
+
+/// The files of a step's sum that are not `at_hand`.
+pub(super) fn lacking(
+    sum: &StoredSum,
+    step: Step,
+    at_hand: impl Iterator<Item = SumFile>,
+) -> impl Iterator<Item = SumFile> {
+    let mut found = Vec::from_iter(sum.lanes.iter().map(|it| vec![false; it.stripes as usize]));
+    for SumFile { rank, stripe, .. } in at_hand.filter(|it| it.generation == sum.generation) {
+        let lane = found.get_mut(rank.index()).filter(|it| it.len() == stripe.of as usize);
+        lane.and_then(|it| it.get_mut(stripe.index as usize)).into_iter().for_each(|it| *it = true);
+    }
+    let files = (0..found.len() as u32).flat_map(move |rank| sum.files(step, Rank(rank)));
+    files.filter(move |file| !found[file.rank.index()][file.stripe.index as usize])
+}
+
+fn by_stripe(spans: Vec<(HostId, &SumSpan)>) -> BTreeMap<SumFile, Vec<(HostId, &SumSpan)>> {
+    let mut stripes = BTreeMap::<_, Vec<_>>::new();
+    spans.into_iter().for_each(|it| stripes.entry(stripe_of(it.1.first)).or_default().push(it));
+    stripes
 }
 
 fn stripe_of(file: SumFile) -> SumFile {

@@ -7,49 +7,16 @@
 use std::collections::BTreeMap;
 
 use spareline_protocol::{
-    Generation, HostId, Now, Step, StoredLane, SumFile, SumHandling, SumReport, Timeouts,
+    Generation, HostId, Now, Step, SumFile, SumHandling, SumReport, Timeouts,
 };
 
+use super::stripes::Stripes;
 use crate::{
     leader::View,
     run_state::{RunState, TrailingSum, WrittenSum},
 };
 
 type RoundId = (Step, Generation);
-
-/// What hosts have reported of one stripe.
-#[derive(Debug)]
-struct Copies {
-    checksum: u32,
-    first_holder: HostId,
-    has_second: bool,
-    /// Whether a host of the stripe's own lane has reported it, and not only a keeper.
-    is_confirmed: bool,
-}
-
-/// The stripes of one round's sum that hosts have reported.
-#[derive(Debug, Default)]
-struct Stripes {
-    copies: BTreeMap<SumFile, Copies>,
-    /// Two hosts have written different bytes for one stripe, so neither can be trusted.
-    has_conflict: bool,
-}
-
-impl Stripes {
-    /// One entry for each rank, if every stripe has been written.
-    fn lanes(&self, ranks: u32) -> Option<Vec<StoredLane>> {
-        let files: Vec<_> = self.copies.iter().filter(|(_, it)| it.is_confirmed).collect();
-        let lane = |files: &[(&SumFile, &Copies)]| {
-            let stripes = files.len() as u32;
-            let checksum = files.iter().fold(0u32, |sum, (_, it)| sum.wrapping_add(it.checksum));
-            let is_whole = files.iter().all(|(file, _)| file.stripe.of == stripes);
-            is_whole.then_some(StoredLane { stripes, checksum })
-        };
-        let lanes: Vec<_> =
-            files.chunk_by(|a, b| a.0.rank == b.0.rank).map(lane).collect::<Option<_>>()?;
-        (lanes.len() == ranks as usize && !self.has_conflict).then_some(lanes)
-    }
-}
 
 /// A file that a host has reported as overdue.
 #[derive(Clone, Copy, Debug)]
@@ -81,25 +48,28 @@ impl SumWrites {
                     it.has_progressed = true;
                     it.file == file
                 };
-                self.writing.extract_if(of_host, is_done).count();
-                if file.stripe.index >= file.stripe.of || !is_unlogged(run_state, round_of(file)) {
+                if !self.writing.is_empty() {
+                    self.writing.extract_if(of_host, is_done).count();
+                }
+                let is_stripe =
+                    file.stripe.index < file.stripe.of && file.stripe.of <= run_state.groups_max();
+                if !is_stripe || !is_unlogged(run_state, round_of(file)) {
                     return;
                 }
-                let stripes = self.written.entry(round_of(file)).or_default();
-                let first =
-                    Copies { checksum, first_holder: host, has_second: false, is_confirmed: false };
-                let copies = stripes.copies.entry(file).or_insert(first);
-                stripes.has_conflict |= copies.checksum != checksum;
-                copies.has_second |= copies.first_holder != host;
+                let stripes = self
+                    .written
+                    .entry(round_of(file))
+                    .or_insert_with(|| Stripes::new(run_state.spec().hosts_per_group));
                 // After a restore, slots say nothing of who wrote what, and a lane may be gone.
-                copies.is_confirmed |= run_state.sought_sum() == Some(round_of(file))
+                let is_of_lane = run_state.sought_sum() == Some(round_of(file))
                     || run_state
                         .assignments()
                         .host(host)
                         .slot()
                         .map(|it| it.rank)
-                        .or(run_state.former_rank(host))
+                        .or_else(|| run_state.former_rank(host))
                         == Some(file.rank);
+                stripes.note(host, file, checksum, is_of_lane);
             }
             SumReport::Writing(file) => {
                 // A disk that hangs gets one wait, and not another for the next step. The sync of an
@@ -142,18 +112,17 @@ impl SumWrites {
     }
 
     /// Whether every stripe of the sum has two copies, or one if a single group has made it.
-    fn is_safe(&self, run_state: &RunState, sum: TrailingSum) -> bool {
-        self.written.get(&sum.round()).is_some_and(|it| {
-            (sum.participants < 2 || it.copies.values().all(|it| it.has_second))
-                && it.lanes(run_state.spec().hosts_per_group).is_some()
-        })
+    fn is_safe(&self, sum: TrailingSum) -> bool {
+        self.written
+            .get(&sum.round())
+            .is_some_and(|it| (sum.participants < 2 || !it.has_single_copy()) && it.is_whole())
     }
 
     /// A host that is still writing a stripe of this round, and would be waited for at that time.
     fn awaited_writer(&self, view: View, round: RoundId, at: Now) -> Option<HostId> {
         let wants_second = self.fresh(view, at).is_some_and(|it| it.round() == round);
         let has_enough = |file| {
-            let copies = self.written.get(&round).and_then(|it| it.copies.get(&file));
+            let copies = self.written.get(&round).and_then(|it| it.get(file));
             copies.is_some_and(|it| it.is_confirmed && (it.has_second || !wants_second))
         };
         self.writing.iter().find_map(|(&(host, _), &LateFile { file, awaited_until, .. })| {
@@ -187,10 +156,7 @@ impl SumWrites {
         let is_unreported = |it: TrailingSum| {
             it.step == view.run_state.position()
                 && it.generation != view.run_state.generation()
-                && self
-                    .written
-                    .get(&it.round())
-                    .is_none_or(|it| it.lanes(view.run_state.spec().hosts_per_group).is_none())
+                && self.written.get(&it.round()).is_none_or(|it| !it.is_whole())
         };
         self.awaited_disk(view, view.now).is_some()
             || self.fresh(view, view.now).is_some_and(is_unreported)
@@ -198,11 +164,10 @@ impl SumWrites {
 
     /// The committed step whose sum the log does not list, while it may yet come to.
     pub fn pending(&self, view: View) -> Option<Step> {
-        let (run_state, trailing) = (view.run_state, view.run_state.stored_sums().trailing()?);
-        let is_whole = |it: &Stripes| it.lanes(run_state.spec().hosts_per_group).is_some();
+        let trailing = view.run_state.stored_sums().trailing()?;
         (self.fresh(view, view.now).is_some()
             || self.awaited_for_trailing(view, view.now).is_some()
-            || self.written.get(&trailing.round()).is_some_and(is_whole))
+            || self.written.get(&trailing.round()).is_some_and(Stripes::is_whole))
         .then_some(trailing.step)
     }
 
@@ -211,7 +176,7 @@ impl SumWrites {
         self.written.retain(|&round, _| is_unlogged(run_state, round));
         let whole = self.written.iter().filter(|((step, _), _)| *step <= until).filter_map(
             |(&(step, generation), stripes)| {
-                let lanes = stripes.lanes(run_state.spec().hosts_per_group)?;
+                let lanes = stripes.lanes()?;
                 Some(WrittenSum { step, generation, lanes })
             },
         );
@@ -223,9 +188,7 @@ impl SumWrites {
     pub fn due_for_log(&mut self, view: View) -> Vec<WrittenSum> {
         let (run_state, is_wanted) = (view.run_state, view.is_paused() || !self.scripts.is_empty());
         let is_put_off = run_state.sought_sum().is_none()
-            && self
-                .fresh(view, view.now)
-                .is_some_and(|it| !(is_wanted && self.is_safe(run_state, it)));
+            && self.fresh(view, view.now).is_some_and(|it| !(is_wanted && self.is_safe(it)));
         let last = run_state.committed();
         let mut sums = self.unlogged(run_state, if is_put_off { last.previous() } else { last });
         sums.retain(|it| (it.step, it.generation) != in_flight(run_state));

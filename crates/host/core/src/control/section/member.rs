@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_protocol::{
-    Activity, Blocker, FollowUp, HostId, HostPhase, Notice, Now, Passes, Report, Request,
+    Activity, Blocker, FollowUp, Hello, HostId, HostPhase, Notice, Now, Passes, Report, Request,
     RestoreId, Sighting, Standing, Step, Stride,
 };
 
@@ -27,8 +27,7 @@ pub(super) struct Member {
     /// Its number, once the leader has welcomed this session.
     pub host: Option<HostId>,
     heard_at: Now,
-    /// Whether it has sent a whole report since that welcome. Until then, the next two mean nothing.
-    has_reported: bool,
+
     latest: Report,
     /// What the leader has of it.
     told: Report,
@@ -43,8 +42,9 @@ pub(super) struct Member {
 }
 
 impl Member {
-    pub fn new(now: Now, session: u64) -> Self {
-        Self { session, heard_at: now, ..Self::default() }
+    pub fn new(now: Now, hello: &Hello) -> Self {
+        let (latest, told) = (hello.report.clone(), hello.report.clone());
+        Self { session: hello.session, heard_at: now, latest, told, ..Self::default() }
     }
 
     /// Its number, if it is covered.
@@ -56,10 +56,10 @@ impl Member {
         now.saturating_sub(self.heard_at)
     }
 
-    pub fn on_notice(&mut self, notice: &Notice) {
+    pub fn on_notice(&mut self, now: Now, notice: &Notice) {
         match *notice {
             Notice::Welcome { session, host, .. } if session == self.session => {
-                self.host = Some(host)
+                (self.host, self.heard_at) = (Some(host), now)
             }
             // The leader has forgotten that state, so whichever the member reports next is news.
             Notice::Discard { .. } => self.told.holding = None,
@@ -76,13 +76,13 @@ impl Member {
         match request {
             Request::Report(report) if self.host.is_some() => {
                 (self.heard_at, self.latest) = (now, *report);
-                (self.has_reported, self.has_voted_since_report) = (true, false);
+                self.has_voted_since_report = false;
                 self.is_covered &= !self.latest.is_exceptional();
                 self.is_leader_behind = true;
                 let is_wanted = passes_wanted.is_some_and(|it| self.has_untold_passes(it));
                 (!self.is_covered || is_wanted || self.has_news()).then(|| self.tell_all())
             }
-            Request::Heartbeat(progress) if self.has_reported => {
+            Request::Heartbeat(progress) if self.host.is_some() => {
                 self.heard_at = now;
                 self.latest.activity.update(progress);
                 self.is_leader_behind |= self.is_covered;
@@ -181,7 +181,7 @@ impl Member {
 
     /// Covers the member if it may be, and returns its number if that is new.
     pub fn cover(&mut self) -> Option<HostId> {
-        let is_new = !self.is_covered && self.has_reported && !self.latest.is_exceptional();
+        let is_new = !self.is_covered && self.host.is_some() && !self.latest.is_exceptional();
         self.is_covered |= is_new;
         self.host.filter(|_| is_new)
     }

@@ -8,17 +8,23 @@ mod member;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use spareline_protocol::{
     Hello, HostPhase, Incarnation, Notice, Now, Request, SectionReport, Sighting, Step, Stride,
-    Timeouts,
+    SumReport, Timeouts,
 };
 
 use self::member::{Condition, Member};
 
 /// A member's connection is closed long before it has been silent for this long.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
+
+/// A new leader begins its polls only once the members that it has welcomed are covered.
+const COVERED_WITHIN: Duration = Duration::from_millis(20);
 
 /// The lead's side of a section, without I/O.
 #[derive(Debug, Default)]
@@ -58,12 +64,39 @@ impl Section {
         let earlier = self.names.insert(hello.identity.name.clone(), from);
         let earlier = earlier.and_then(|it| self.members.remove(&it));
         self.next.released.extend(earlier.and_then(|mut it| it.release(now)));
-        self.members.insert(from, Member::new(now, hello.session));
+        self.members.insert(from, Member::new(now, hello));
     }
 
     /// Call this with each notice that the lead passes on to one member.
-    pub fn on_notice(&mut self, to: Incarnation, notice: &Notice) {
-        self.members.get_mut(&to).into_iter().for_each(|it| it.on_notice(notice));
+    pub fn on_notice(&mut self, now: Now, to: Incarnation, notice: &Notice) {
+        self.members.get_mut(&to).into_iter().for_each(|it| it.on_notice(now, notice));
+        if let Notice::Welcome { .. } = notice {
+            self.report_at = self.report_at.min(now + COVERED_WITHIN);
+        }
+    }
+
+    /// Joins the members' reports of written sums, of which each sends one in every step. None of those
+    /// overtakes another request of its member.
+    pub fn pack(&self, batch: Vec<(Incarnation, Request)>) -> Vec<(Incarnation, Request)> {
+        let (mut packed, mut open, mut behind) = (Vec::new(), None::<usize>, BTreeSet::new());
+        for (from, request) in batch {
+            let number = self.members.get(&from).and_then(|it| it.host);
+            let (Some(host), &Request::Sums(SumReport::Written { file, checksum })) =
+                (number, &request)
+            else {
+                behind.insert(from);
+                packed.push((from, request));
+                continue;
+            };
+            match open.filter(|_| !behind.contains(&from)).map(|at| &mut packed[at]) {
+                Some((_, Request::SectionSums(sums))) => sums.push((host, file, checksum)),
+                _ => {
+                    (open, behind) = (Some(packed.len()), BTreeSet::new());
+                    packed.push((from, Request::SectionSums(vec![(host, file, checksum)])));
+                }
+            }
+        }
+        packed
     }
 
     /// Whether the leader has welcomed the member's present session.

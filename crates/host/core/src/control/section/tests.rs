@@ -60,8 +60,7 @@ impl Section {
                 has_distinct_seeds: true,
                 first_batch_size: None,
             };
-            section.on_notice(Incarnation(nth), &welcome);
-            assert!(section.passes_on(0, nth, computing(0)));
+            section.on_notice(ms(0), Incarnation(nth), &welcome);
         }
         assert_eq!(section.due(0).covered.len() as u64, count);
         section
@@ -169,4 +168,19 @@ fn a_member_that_is_back_where_it_was_before_its_vote_is_in_the_next_stride() {
     let standings = Vec::from_iter(section.due(100).strides.iter().map(|it| it.standing));
     assert_eq!(standings, [computing(0).standing()]);
     assert!(section.due(200).strides.is_empty());
+}
+
+#[test]
+fn written_sums_share_a_request_and_overtake_nothing_of_their_members() {
+    let file = crate::testing::sum_file(5);
+    let written = |nth| (Incarnation(nth), Request::Sums(SumReport::Written { file, checksum: 7 }));
+    let writing = (Incarnation(1), Request::Sums(SumReport::Writing(file)));
+    let packed = |hosts: &[u32]| {
+        let sums = hosts.iter().map(|&it| (HostId(it), file, 7)).collect();
+        (Incarnation(hosts[0].into()), Request::SectionSums(sums))
+    };
+    assert_eq!(
+        Section::of(3).pack(vec![written(0), writing.clone(), written(2), written(9), written(1)]),
+        [packed(&[0, 2]), writing, written(9), packed(&[1])]
+    );
 }
