@@ -233,6 +233,8 @@ class Task:
         is_participant: bool
         is_first_participant: bool
         unused_steps: int
+        batches: int
+        samples: int
 
     class End(Task):
         step: int | None
@@ -271,6 +273,7 @@ class Done:
             digest: int,
             loss: float | None,
             stop_asked_in: int | None,
+            samples: int = 0,
         ) -> None: ...
 
     class Raised(Done):

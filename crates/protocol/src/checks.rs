@@ -106,6 +106,9 @@ pub struct Summary {
     /// so no order of addition would let a replay compute the same sum.
     #[serde(default)]
     pub wants_backend: bool,
+    /// What this rank adds to [`StepSize::samples`](crate::StepSize::samples).
+    #[serde(default)]
+    pub samples: u64,
 }
 
 impl Summary {
@@ -123,6 +126,7 @@ impl std::iter::Sum for Summary {
             hash: all.hash.wrapping_add(piece.hash),
             may_be_noisy: all.may_be_noisy || piece.may_be_noisy,
             wants_backend: all.wants_backend || piece.wants_backend,
+            samples: all.samples.saturating_add(piece.samples),
         })
     }
 }

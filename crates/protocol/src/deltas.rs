@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Assignment, Digest, DomainId, Down, Generation, GroupId, GroupSet, Incarnation, Lane, LogId,
-    MachineId, Notice, Peer, Round, Slot, StepRecord,
+    MachineId, Notice, Peer, Round, Slot, StepRecord, StepSize,
 };
 
 impl Down {
@@ -105,6 +105,7 @@ pub struct ShortCommit {
     pub next: Round,
     norm_squared: f64,
     main_group: Option<GroupId>,
+    size: StepSize,
 }
 
 impl ShortCommit {
@@ -118,8 +119,8 @@ impl ShortCommit {
             dealt: Vec::new(),
             ..round.clone()
         };
-        let StepRecord { norm_squared, main_group, .. } = *record;
-        let short = Self { log_id, next, norm_squared, main_group };
+        let StepRecord { norm_squared, main_group, size, .. } = *record;
+        let short = Self { log_id, next, norm_squared, main_group, size };
         let long = short.clone().expand(former, record.digests.clone())?;
         (long.0 == *record && long.1 == *round).then_some(short)
     }
@@ -127,7 +128,7 @@ impl ShortCommit {
     /// The committed step and the next round. `None` if `former` is not the round that has committed.
     pub fn expand(self, former: &Round, digests: Vec<Digest>) -> Option<(StepRecord, Round)> {
         let Round { restore, generation, step, .. } = *former;
-        let Self { next, norm_squared, main_group, .. } = self;
+        let Self { next, norm_squared, main_group, size, .. } = self;
         if (next.restore, next.generation, next.step) != (restore, generation, step.next()) {
             return None;
         }
@@ -143,6 +144,7 @@ impl ShortCommit {
             norm_squared,
             is_loaded: sum.is_load(),
             main_group,
+            size,
         };
         Some((record, Round { participants, groups, absences, skips, dealt, ..next }))
     }

@@ -184,6 +184,18 @@ pub struct StepRecord {
     /// The participant whose script logs, evaluates and saves this step.
     #[serde(default)]
     pub main_group: Option<GroupId>,
+    /// How much data it has trained on.
+    #[serde(default)]
+    pub size: StepSize,
+}
+
+/// How much data a step has trained on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepSize {
+    /// How many groups' batches, those that were shared out included.
+    pub batches: u32,
+    /// The samples in them, or 0 if the trainers do not count those.
+    pub samples: u64,
 }
 
 #[cfg(test)]

@@ -80,6 +80,7 @@ pub enum Task {
         unused_steps: i64,
         sum: Sum,
         norm_squared: f64,
+        size: spareline_protocol::StepSize,
         whole: bool,
         role: StepRole,
     },

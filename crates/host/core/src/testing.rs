@@ -81,6 +81,7 @@ pub fn round(participants: &[u32], step: u64) -> Round {
 /// The commit of a [`round`], computed from a state with [`DIGEST`].
 pub fn commit(participants: &[u32], step: u64) -> StepRecord {
     StepRecord {
+        size: Default::default(),
         main_group: participants.iter().min().map(|&it| GroupId(it)),
         restore: RestoreId(0),
         step: Step(step),

@@ -79,7 +79,7 @@ pub enum Task {
     Receive {
         roster: Roster,
     },
-    #[pyo3(constructor = (step, total, norm_squared, whole, is_participant, is_first_participant, unused_steps = 0))]
+    #[pyo3(constructor = (step, total, norm_squared, whole, is_participant, is_first_participant, unused_steps = 0, batches = 0, samples = 0))]
     Apply {
         step: u64,
         total: Sum,
@@ -88,6 +88,9 @@ pub enum Task {
         is_participant: bool,
         is_first_participant: bool,
         unused_steps: i64,
+        /// See [`protocol::StepSize`].
+        batches: u32,
+        samples: u64,
     },
     /// The host has no more work: the run stopped after `step`, or goes on without this host.
     #[pyo3(constructor = (step, is_finished, has_final_state, final_updates, is_main_group, is_owed = false))]
@@ -123,12 +126,14 @@ pub enum Done {
         digest: u64,
     },
     Rendezvous {},
+    #[pyo3(constructor = (summary, digest, loss, stop_asked_in, samples = 0))]
     Computed {
         /// The squared norm, the sum and the hash of the gradient, `wants_backend` and `may_be_noisy`.
         summary: (f64, f64, u64, bool, bool),
         digest: u64,
         loss: Option<f32>,
         stop_asked_in: Option<u64>,
+        samples: u64,
     },
     #[pyo3(constructor = (can_skip = true))]
     Raised {
@@ -339,10 +344,12 @@ impl Task {
                 Self::Send { roster: Roster::new(&roster, own), total: Bytes(sum) }
             }
             host::Task::Receive(roster) => Self::Receive { roster: Roster::new(&roster, own) },
-            host::Task::Apply { step, unused_steps, sum, norm_squared, whole, role } => {
+            host::Task::Apply { step, unused_steps, sum, norm_squared, size, whole, role } => {
                 Self::Apply {
                     step: step.0,
                     total: Sum(sum),
+                    batches: size.batches,
+                    samples: size.samples,
                     norm_squared,
                     unused_steps,
                     whole,
@@ -391,7 +398,7 @@ impl From<Done> for host::Done {
             Done::Changed {} => Self::Changed,
             Done::Digest { digest } => Self::Digest(Digest(digest)),
             Done::Rendezvous {} => Self::Rendezvous { after: Duration::ZERO },
-            Done::Computed { summary, digest, loss, stop_asked_in } => {
+            Done::Computed { summary, digest, loss, stop_asked_in, samples } => {
                 let (norm_squared, sum, hash, wants_backend, may_be_noisy) = summary;
                 let stop_asked_in = stop_asked_in.map(protocol::Step);
                 Self::Computed {
@@ -402,6 +409,7 @@ impl From<Done> for host::Done {
                         hash,
                         wants_backend,
                         may_be_noisy,
+                        samples,
                     },
                     digest: Digest(digest),
                     loss,

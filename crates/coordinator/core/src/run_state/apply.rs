@@ -332,6 +332,7 @@ impl RunState {
         }
         let record = StepRecord {
             main_group,
+            size: self.size_of(step),
             restore,
             step,
             generation,

@@ -12,7 +12,7 @@
 //! **A group's passes are only ever added to.** Its ranks hear of a change at different times, and must
 //! enter the same collectives. So a group restarts if one of its passes changes or is taken away.
 
-use spareline_protocol::{GlobalBatch, GroupId, GroupSet, Part, StandIn};
+use spareline_protocol::{GlobalBatch, GroupId, GroupSet, Part, StandIn, Step, StepSize};
 
 use super::{RunState, deal::Deal};
 
@@ -72,6 +72,14 @@ impl RunState {
         let batch = self.next_batch(group);
         let dealt = self.plan.resizes.deal(self.position.next(), group, batch);
         Part { group, batch, dealt, pieces: Part::name_pieces(self.shared_out()) }
+    }
+
+    /// That of a committed step.
+    pub(super) fn size_of(&self, step: Step) -> StepSize {
+        StepSize {
+            batches: self.steps.groups(step).map_or(0, GroupSet::len) as u32,
+            samples: self.logged_passes(step).map_or(0, |it| it.samples),
+        }
     }
 
     /// Call this only when all passes start over.

@@ -12,6 +12,9 @@ pub struct LoggedPasses {
     pub fingerprint: Digest,
     /// The norm of each batch's gradient, in ascending order of group.
     pub norms: Vec<f64>,
+    /// See [`spareline_protocol::StepSize::samples`].
+    #[serde(default)]
+    pub samples: u64,
 }
 
 /// The next step of a replay has been computed again, and has come to other bits than at first.

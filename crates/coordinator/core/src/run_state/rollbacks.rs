@@ -170,7 +170,8 @@ impl RunState {
     pub(super) fn log_passes(&mut self, fingerprint: Digest, passes: &[(GroupId, Summary)]) {
         let norms = passes.iter().map(|(_, it)| it.norm_squared.sqrt()).collect();
         let (steps, catalog, it) = (&self.steps, &self.catalog, &mut self.rollbacks);
-        it.passes.insert(steps.last(), LoggedPasses { fingerprint, norms });
+        let samples = passes.iter().map(|it| it.1).sum::<Summary>().samples;
+        it.passes.insert(steps.last(), LoggedPasses { fingerprint, norms, samples });
         it.is_noisy = passes.iter().any(|(_, it)| it.may_be_noisy);
         it.wants_backend.get_or_insert(passes.iter().any(|(_, it)| it.wants_backend));
         let begins_replay = |step: Step| {

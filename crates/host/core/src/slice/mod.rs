@@ -583,6 +583,7 @@ impl Slice {
                     unused_steps: view.round.unused_steps,
                     sum,
                     norm_squared,
+                    size: committed.record.size,
                     whole,
                     role,
                 },

@@ -258,6 +258,7 @@ mod tests {
             hash: 0,
             may_be_noisy: false,
             wants_backend: false,
+            samples: 0,
         })
     }
 
