@@ -238,7 +238,7 @@ impl Shape {
         }
         shape.draw_machines(&mut SimRng::new(shape.spec.seed));
         shape.draw_script(&mut SimRng::new(!shape.spec.seed));
-        shape.spec.global_batch = match SimRng::new(shape.spec.seed.swap_bytes()).within(3..=8) {
+        shape.spec.global_batch = match SimRng::new(shape.spec.seed.swap_bytes()).within(1..=8) {
             1 => GlobalBatch::Constant,
             2 => GlobalBatch::Balanced,
             _ => GlobalBatch::Elastic,
