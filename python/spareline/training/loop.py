@@ -288,7 +288,7 @@ class Loop:
             return True
         wants_backend = checks.has_seen_noise and self.trainer.has_faster_all_reduce
         summary = *result.summary, wants_backend, checks.may_be_noisy
-        done = Done.Computed(summary, result.digest, result.loss, feed.ended_in)
+        done = Done.Computed(summary, result.digest, result.loss, feed.ended_in, feed.samples)
         checks.before_answer(done, self.position.step)
         self.position.may_hold_garbage = False
         if request is not None:
