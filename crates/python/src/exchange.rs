@@ -4,7 +4,7 @@
 //! all of its figures from a piece before it goes on. Everything is little-endian float32, and
 //! offsets count bytes. A *checksum* is the wrapping sum of 64-bit words.
 
-use std::ops::Range;
+use std::{num::Wrapping, ops::Range};
 
 use spareline_host::summarize;
 use spareline_protocol::Summary;
@@ -38,9 +38,9 @@ pub struct Packed {
 pub fn pack(slice: &mut [u8], start: usize, sources: &[Source], block_bytes: usize) -> Packed {
     let checksums = vec![0; slice.len().div_ceil(block_bytes)];
     let (mut packed, mut hash) = (Packed { checksums, ..Packed::default() }, 0u64);
-    let mut note = |offset, rows: &[u8]| {
+    let mut note = |offset, rows: &[u8], next_source| {
         add_checksums(&mut packed.checksums, block_bytes, offset, rows);
-        packed.sum += total(rows, |it| it);
+        packed.sum += total(rows, next_source, |it| it);
         packed.magnitudes += magnitudes(rows);
     };
     let (mut filled, mut noted) = (0, 0);
@@ -53,12 +53,12 @@ pub fn pack(slice: &mut [u8], start: usize, sources: &[Source], block_bytes: usi
         hash = hash.wrapping_add(hash_of(offset, copy));
         if filled - noted >= PIECE_BYTES / 2 {
             let rows = &slice[noted..filled - filled % ROW_BYTES];
-            note(noted, rows);
+            note(noted, rows, after(piece));
             noted += rows.len();
         }
     }
     slice[filled..].fill(0);
-    note(noted, &slice[noted..]);
+    note(noted, &slice[noted..], slice[noted..].as_ptr());
     Packed { hash, ..packed }
 }
 
@@ -103,7 +103,7 @@ pub struct Averaged {
 /// Adds `count` blocks of one length from the first to the last, and overwrites each with their mean.
 pub fn average(blocks: &mut [u8], count: usize) -> Averaged {
     let mut averaged = Averaged { checksums: vec![0; count], ..Averaged::default() };
-    let (block_bytes, mut room) = (blocks.len() / count, [0; PIECE_BYTES / 4]);
+    let (block_bytes, mut room) = (blocks.len() / count, [0; 2 << 10]);
     for start in (0..block_bytes).step_by(room.len()) {
         let part = start..block_bytes.min(start + room.len());
         let mean = &mut room[..part.len()];
@@ -113,11 +113,12 @@ pub fn average(blocks: &mut [u8], count: usize) -> Averaged {
                 0 => mean.copy_from_slice(piece),
                 _ => add(mean, piece),
             }
-            averaged.checksums[nth] = averaged.checksums[nth].wrapping_add(checksum(piece));
+            averaged.checksums[nth] =
+                averaged.checksums[nth].wrapping_add(checksum(piece, after(piece)));
         }
         divide(mean, count);
-        averaged.mean_checksum = averaged.mean_checksum.wrapping_add(checksum(mean));
-        averaged.mean_sum += total(mean, |it| it);
+        averaged.mean_checksum = averaged.mean_checksum.wrapping_add(checksum(mean, mean.as_ptr()));
+        averaged.mean_sum += total(mean, mean.as_ptr(), |it| it);
         blocks.chunks_mut(block_bytes).for_each(|block| block[part.clone()].copy_from_slice(mean));
     }
     averaged
@@ -152,9 +153,9 @@ pub fn finish(
         }
         let inside = |at: usize| at.saturating_sub(offset).min(piece.len());
         let part = |range: &Range<usize>| &piece[inside(range.start)..inside(range.end)];
-        finished.sum += total(part(summed), |it| it);
+        finished.sum += total(part(summed), after(piece), |it| it);
         for floats in measured.iter().map(part).filter(|it| !it.is_empty()) {
-            finished.squares += total(floats, |it| it * it);
+            finished.squares += total(floats, after(piece), |it| it * it);
         }
         add_checksums(&mut finished.checksums, block_bytes, offset, piece);
     }
@@ -179,46 +180,63 @@ fn add_checksums(checksums: &mut [u64], block_bytes: usize, offset: usize, rows:
     let (first, others) = rows.split_at(rows.len().min(block_bytes - offset % block_bytes));
     let parts = std::iter::once(first).chain(others.chunks(block_bytes));
     for (sum, part) in checksums[offset / block_bytes..].iter_mut().zip(parts) {
-        *sum = sum.wrapping_add(checksum(part));
+        *sum = sum.wrapping_add(checksum(part, part.as_ptr()));
     }
 }
 
-fn checksum(rows: &[u8]) -> u64 {
-    let words = rows.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
-    vectorized(
-        #[inline(always)]
-        || words.fold(0, u64::wrapping_add),
-    )
+fn checksum(rows: &[u8], next: *const u8) -> u64 {
+    in_lanes::<_, 8, LANES>(rows, next, |word| Wrapping(u64::from_le_bytes(word))).0
 }
 
 /// The sum of `term` over all floats, in float64.
-fn total(floats: &[u8], term: impl Fn(f64) -> f64) -> f64 {
-    in_lanes::<_, LANES>(floats, |it| term(it.into()))
+fn total(floats: &[u8], next: *const u8, term: impl Fn(f64) -> f64) -> f64 {
+    in_lanes::<_, 4, LANES>(floats, next, |it| term(f32::from_le_bytes(it).into()))
 }
 
 /// It only sets a tolerance, so float32 is precise enough.
 fn magnitudes(floats: &[u8]) -> f64 {
-    in_lanes::<_, { 2 * LANES }>(floats, f32::abs).into()
+    in_lanes::<_, 4, { 2 * LANES }>(floats, after(floats), |it| f32::from_le_bytes(it).abs()).into()
 }
 
-fn in_lanes<T, const WIDTH: usize>(floats: &[u8], term: impl Fn(f32) -> T) -> T
+/// Meanwhile it fetches as many bytes from `next` on. Memory would otherwise idle while this adds.
+fn in_lanes<T, const WORD: usize, const WIDTH: usize>(
+    words: &[u8],
+    next: *const u8,
+    term: impl Fn([u8; WORD]) -> T,
+) -> T
 where
     T: Copy + Default + std::ops::AddAssign + std::iter::Sum,
 {
-    let (rows, rest) = floats.as_chunks().0.as_chunks::<WIDTH>();
+    let (rows, rest) = words.as_chunks().0.as_chunks::<WIDTH>();
     let sums = vectorized(
         #[inline(always)]
         || {
             let mut sums = [T::default(); WIDTH];
-            for row in rows {
+            for (nth, row) in rows.iter().enumerate() {
+                fetch(next.wrapping_add(nth * WORD * WIDTH), WORD * WIDTH);
                 for lane in 0..WIDTH {
-                    sums[lane] += term(f32::from_le_bytes(row[lane]));
+                    sums[lane] += term(row[lane]);
                 }
             }
             sums
         },
     );
-    sums.into_iter().chain(rest.iter().map(|&it| term(f32::from_le_bytes(it)))).sum()
+    sums.into_iter().chain(rest.iter().map(|&it| term(it))).sum()
+}
+
+fn after(bytes: &[u8]) -> *const u8 {
+    bytes.as_ptr_range().end
+}
+
+/// Asks for these bytes to be brought into the cache. Any address will do.
+#[inline(always)]
+fn fetch(_start: *const u8, _size_bytes: usize) {
+    #[cfg(target_arch = "x86_64")]
+    for line in (0.._size_bytes).step_by(64) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // SAFETY: every x86-64 processor has SSE, and a prefetch never faults.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(_start.wrapping_add(line).cast()) }
+    }
 }
 
 fn add(sums: &mut [u8], terms: &[u8]) {
