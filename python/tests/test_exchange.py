@@ -39,6 +39,7 @@ PATIENCE_S = 120
 
 class Host:
     WIDTH = 50
+    microbatches: int | None = None
 
     def __init__(self, device: str, backend: str, wire_dtype: torch.dtype) -> None:
         layers = [nn.Linear(self.WIDTH, self.WIDTH) for _ in range(4)]
@@ -87,7 +88,7 @@ class Host:
 
     def compute(self, step: int, group: int, body=backward) -> bool:
         self.gradients.set_aside(step)
-        self.gradients.begin((step, group))
+        self.gradients.begin((step, group), microbatches=self.microbatches)
         body(self)
         left = [p.grad if p.grad is None else p.grad.cpu().clone() for p in self.model.parameters()]
         self.left[group] = left, self.model[-1].running_mean.cpu().clone()
@@ -281,6 +282,23 @@ def test_a_host_on_trial_lets_the_exchange_finish_during_the_pass(lane_of, worke
     for rank in workers:
         assert sorted(lane.hosts[rank].sends) == [(index, True) for index in range(count)]
     lane.check(lane.exchange(rosters, body=None))
+
+
+@pytest.mark.parametrize("kind", ["cpu"])
+def test_a_known_number_of_microbatches_may_change_without_a_wrong_guess(lane_of, caplog):
+    def body(host: Host) -> None:
+        for _ in range(host.microbatches):
+            host.backward()
+            host.wait_for_guesses()
+
+    lane = lane_of(2)
+    buckets = range(len(lane.hosts[0].gradients.bucketing.buckets))
+    for microbatches, is_early in [(2, False), (2, True), (3, False), (3, True), (2, True)]:
+        for host in lane.hosts:
+            host.microbatches = microbatches
+        lane.run_step(body)
+        assert sorted(lane.hosts[0].sends) == [(index, is_early) for index in buckets]
+    assert not caplog.messages
 
 
 def test_gradients_that_a_trainer_announces_leave_as_autograds_do(lane_of):

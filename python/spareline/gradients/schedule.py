@@ -2,7 +2,8 @@
 
 Nothing in PyTorch says when a gradient is final: the loop may call `backward` again, or edit
 `grad`. So a host counts how often autograd accumulates into each bucket, and takes the bucket for
-ready when the count reaches that of recent passes. It also notes when that was.
+ready when the count reaches that of recent passes with as many micro-batches, if those are known.
+It also notes when that was.
 
 Each step's report carries those moments, and the latest of each is the lane's schedule for the next
 step. A schedule decides only how much of the exchange overlaps the pass, and never the result.
@@ -46,7 +47,9 @@ class Forecast:
         self.wish = Schedule([AFTER_THE_PASS] * buckets, [AFTER_THE_PASS] * buckets)
         #: How many collectives the group has launched on this host in the present pass.
         self.collectives = 0
-        self._history: deque[list[int]] = deque(maxlen=_PASSES_REMEMBERED)
+        #: The counts of recent passes by their number of micro-batches, and those for this pass.
+        self._histories: dict[int | None, deque[list[int]]] = {}
+        self._history: deque[list[int]] = deque()
         self._expected, self._arrivals = [-1] * buckets, [0] * buckets
         #: The place and the turn of each bucket's latest accumulation.
         self._moments = [(0, 0)] * buckets
@@ -58,9 +61,11 @@ class Forecast:
         self._miscounted: set[int] = set()
         self._warnings: set[str] = set()
 
-    def begin(self) -> list[int]:
+    def begin(self, microbatches: int | None = None) -> list[int]:
         """Returns the buckets that are ready already, because no recent pass has reached them."""
         buckets = len(self._expected)
+        self._history = self._histories.setdefault(microbatches, deque(maxlen=_PASSES_REMEMBERED))
+        self._expected = list(map(max, zip(*self._history, strict=True))) or [-1] * buckets
         self._arrivals, self._moments = [0] * buckets, [(0, 0)] * buckets
         self.collectives = self._turn = 0
         return list(filter(self._is_ready, range(buckets)))
@@ -94,7 +99,6 @@ class Forecast:
             )
         self._passes += 1
         self._history.append(self._arrivals)
-        self._expected = [max(counts) for counts in zip(*self._history, strict=True)]
 
     def was_complete(self, bucket: int) -> bool:
         """Whether the bucket had all of the latest pass's accumulations when it seemed ready."""

@@ -211,7 +211,8 @@ class Loop:
     def _begin_pass(self, this: Pass) -> None:
         position, link = self.position, self.link
         task = self._task if isinstance(self._task, Task.Compute) else None
-        self.trainer.begin_pass(task)
+        is_split = isinstance(this.batch, list) and self._feed.source.has_microbatches(this.batch)
+        self.trainer.begin_pass(task, len(this.batch) if is_split else None)
         self.follow_up.abandon()
         step = None if this.in_log is None else position.step
         self.checks.before_pass(step, has_joined=link.connection is not None)
