@@ -1,0 +1,112 @@
+"""With a global batch that does not shrink, the weights do not depend on the faults."""
+
+from dataclasses import replace
+
+import pytest
+import torch
+from torch.utils.data import DataLoader
+
+import spareline
+import stub_host
+from cluster import Cluster
+from spareline import BatchId, Microbatches
+from spareline._native import Task
+from spareline.data.loader import BatchLoader
+from spareline.data.microbatches import DealtMicrobatches, Piece
+from trainer_faults import use_stub
+from twins import strike_and_compare
+
+
+def test_a_constant_batch_has_the_same_bits_through_pauses_a_kill_and_a_blackout(cluster: Cluster):
+    strike_and_compare(cluster, "constant", "loader", "kill blackout")
+
+
+def test_a_balanced_batch_from_a_stream_differs_only_by_rounding(cluster: Cluster):
+    strike_and_compare(cluster, "balanced", "stream", "")
+
+
+@pytest.fixture
+def train(monkeypatch, tmp_path):
+    """Trains as the first of two groups that share out the batches of a third."""
+    use_stub(monkeypatch, tmp_path)
+    next_task = stub_host._Host.next_task
+
+    def in_a_balanced_run(*arguments) -> Task:
+        match task := next_task(*arguments):
+            case Task.Prepare():
+                return Task.Prepare(0, 1, 3, 0, None, 0, is_balanced=True)
+            case Task.Compute():
+                pieces = [((2, task.batch, None), (0, 1, 2))]
+                return Task.Compute(task.step, 0, task.batch, task.members, pieces=pieces)
+        return task
+
+    monkeypatch.setattr(stub_host._Host, "next_task", in_a_balanced_run)
+
+    def train(source, take=iter, divide_by=len) -> list[list[int]]:
+        model, seen = torch.nn.Linear(1, 1), []
+        run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.01))
+
+        def body(batch) -> None:
+            taken = list(take(batch))
+            model(torch.tensor(taken).float()[:, None]).sum().backward()
+            if run.step(divide_by=divide_by(batch)):
+                seen.append(taken)
+
+        run.train(body, source, steps=2)
+        return seen
+
+    return train
+
+
+def load(batch_id: BatchId) -> Microbatches:
+    return Microbatches(batch_id.indices(4, 99, shuffle=False))
+
+
+def read(shard: spareline.StreamShard) -> range:
+    return range(100 * shard.index, 100 * shard.index + 99)
+
+
+def test_a_pass_gets_its_own_micro_batches_and_its_share_of_the_absent_ones(train):
+    assert train(load) == [[0, 1, 2, 3, 8, 9], [12, 13, 14, 15, 20, 21]]
+
+
+def test_micro_batches_that_belong_together_stay_with_one_group(train):
+    first, second = train(spareline.Stream(read, microbatches={0: 2, 1: 6}, together=2))
+    assert (first, second) == ([0, 1], [2, 3, 4, 5, 6, 7, 202, 203])
+
+
+@pytest.mark.parametrize(
+    ("source", "options", "cause"),
+    [
+        (lambda it: list(load(it)), {}, "sees no micro-batches"),
+        (load, {"divide_by": lambda _: None}, "gets no divide_by"),
+        (load, {"take": lambda batch: batch[:4]}, "has taken only the first 4"),
+    ],
+)
+def test_a_script_that_cannot_share_its_batches_is_refused(train, source, options, cause: str):
+    with pytest.raises(spareline.BadInputError, match=f'(?s){cause}.*global_batch = "constant"'):
+        train(source, **options)
+
+
+def test_a_micro_batch_has_its_own_random_numbers_in_whichever_pass():
+    def draws(*pieces: Piece) -> list[float]:
+        dealt = DealtMicrobatches()
+        for piece in pieces:
+            dealt.add([1] * 4, piece.batch_id, piece.places(4, 1))
+        return [sum(dealt) * 0 + torch.rand(()).item() for _ in dealt]
+
+    own, absent = (BatchId(group, 5, 0, 3, 1, 0) for group in (0, 2))
+    whole = draws(Piece(own)) + draws(Piece(absent))
+    assert len(set(whole)) == 8
+    assert draws(Piece(own), Piece(absent, 1, 2, 2)) == whole[:4] + whole[6:]
+
+
+def test_the_loader_of_a_stand_in_reads_ahead_for_both_groups():
+    source, iterators = BatchLoader(DataLoader(range(99), 2)), []
+    for batch in range(5):
+        own = BatchId(0, batch, 0, 2, 1, 0)
+        for each, beside in (own, []), (replace(own, group=1), [own.following()]):
+            source.expect(beside)
+            assert source(each).tolist() == each.indices(2, 99, shuffle=False)
+            iterators.append(source._iterator)
+    assert len(set(iterators)) == 2
