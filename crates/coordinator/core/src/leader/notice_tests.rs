@@ -22,7 +22,7 @@ fn cluster() -> Cluster {
         session.link = Some(LinkId(nth / 3));
     }
     let cx = &mut cluster.leader.shared.context(&cluster.run_state);
-    notify::tell_changes(cx, (0..25).map(HostId));
+    notify::tell_changes(cx, (0..25).map(HostId), false);
     cluster.apply(cluster.commit_entry());
     cluster
 }

@@ -165,7 +165,7 @@ impl Admission {
 
     /// Answers the hellos that this event has brought, or whose hosts it has admitted.
     pub fn welcome(&mut self, cx: &mut Context) {
-        self.welcomes.send(cx);
+        self.welcomes.send(cx, self.rush.is_on(cx.view()));
     }
 
     /// Records that the job of a host that waits to join was started after this entry.

@@ -19,6 +19,7 @@ impl UnloggedSettings {
         let run_state = cx.run_state;
         let logged = run_state.settings(rank);
         let verdict = match logged {
+            Some(logged) if *logged == settings => Ok(()),
             Some(logged) => check_equal(&settings, logged),
             None => check_fit(run_state, rank, &settings),
         };

@@ -24,7 +24,7 @@ impl Welcomes {
     }
 
     /// A host ignores whatever it is told before this.
-    pub fn send(&mut self, cx: &mut Context) {
+    pub fn send(&mut self, cx: &mut Context, in_rush: bool) {
         if self.0.is_empty() {
             return;
         }
@@ -49,7 +49,7 @@ impl Welcomes {
                 _ => cx.act(Action::Send(link, Down::Welcomes(sessions, notice))),
             }
         }
-        notify::tell_changes(cx, opened.keys().copied());
+        notify::tell_changes(cx, opened.keys().copied(), in_rush);
         for (heard, hosts) in by_step {
             let records = heard.map(|it| run_state.records_since(it)).unwrap_or_default();
             let (log_id, round) = (run_state.log_id(), run_state.round().into());

@@ -15,6 +15,11 @@ impl<'a> View<'a> {
             .filter(move |&host| !self.is_alive(host))
     }
 
+    /// The hosts whose sessions go through no lead.
+    pub(crate) fn without_lead(self) -> impl Iterator<Item = HostId> + use<'a> {
+        self.all_speakers().filter(move |&host| !self.session(host).relayed)
+    }
+
     /// The hosts that [are leaving](Self::is_leaving), and have not been dismissed yet.
     pub(crate) fn leavers(self) -> BTreeSet<HostId> {
         let drained = self.run_state.assignments().drained().iter().copied();

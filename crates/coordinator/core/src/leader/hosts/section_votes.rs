@@ -11,7 +11,10 @@ use crate::run_state::{Role, RunState};
 
 /// By each section's first slot, its latest vote.
 #[derive(Debug, Default)]
-pub(super) struct LatestVotes(BTreeMap<Slot, Latest>);
+pub(super) struct LatestVotes {
+    by_section: BTreeMap<Slot, Latest>,
+    last_at: Now,
+}
 
 #[derive(Debug)]
 struct Latest {
@@ -25,7 +28,8 @@ struct Latest {
 impl LatestVotes {
     pub fn note(&mut self, at: Now, run_state: &RunState, first: Slot, ranks: u32) {
         let (restore, generation) = (run_state.restore(), run_state.generation());
-        self.0.insert(
+        self.last_at = at;
+        self.by_section.insert(
             first,
             Latest { at, ranks, restore, generation, step: run_state.position().next() },
         );
@@ -33,10 +37,13 @@ impl LatestVotes {
 
     /// The step that the host has voted for through its lead, unless it has been heard since.
     pub fn of(&self, run_state: &RunState, host: HostId, heard_at: Now) -> Option<Step> {
+        if heard_at > self.last_at {
+            return None;
+        }
         let Role::Assigned { slot, since } = run_state.assignments().host(host).role else {
             return None;
         };
-        let (first, vote) = self.0.range(..=slot).next_back()?;
+        let (first, vote) = self.by_section.range(..=slot).next_back()?;
         let is_voter = first.group == slot.group
             && slot.rank.0 - first.rank.0 < vote.ranks
             && since <= vote.generation;

@@ -11,6 +11,8 @@ use spareline_protocol::{GroupId, HostId, Now, Rank, Slot};
 use super::sessions::LinkId;
 use crate::run_state::RunState;
 
+const SAMPLES_MAX: usize = 16;
+
 #[derive(Debug, Default)]
 pub(super) struct Section {
     pub link: Option<LinkId>,
@@ -102,6 +104,14 @@ impl Sections {
         self.sections[index].covered.remove(&host);
         self.set_speaking(run_state, host, true);
         Some(self.sections[index].reported_at)
+    }
+
+    /// Like [`Self::add_sample`], unless many of its section have news too. All hosts of a run may, and the
+    /// lead's next report has their extremes.
+    pub fn add_rare_sample(&mut self, run_state: &RunState, host: HostId) {
+        if self.of(host).is_some_and(|it| it.samples.len() < SAMPLES_MAX) {
+            self.add_sample(run_state, host);
+        }
     }
 
     /// Has a covered host speak until its section's next report.

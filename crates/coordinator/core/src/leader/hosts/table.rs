@@ -224,7 +224,7 @@ impl HostTable {
         // Its lead has done likewise. Any other news may set the host apart from those sampled for it.
         match report.is_exceptional() {
             true => self.release(run_state, host),
-            false => self.sections.add_sample(run_state, host),
+            false => self.sections.add_rare_sample(run_state, host),
         }
         if report.built != self.sessions[host.index()].report.built {
             self.built.note(run_state, host, report.built);

@@ -38,17 +38,15 @@ impl Transfers {
     /// The entry that begins a transfer, or that cancels one which cannot succeed or takes too long.
     pub fn decide(&mut self, view: View) -> Option<Entry> {
         let Some(transfer) = view.run_state.transfer() else {
-            // The check of new processes starts a generation, which would cancel a transfer.
-            if has_new_beside_old(view) {
-                return None;
-            }
             let is_due = |&group: &GroupId| {
                 !self.must_resync(view, group)
                     && view.is_every_rank(group, |host| view.can_receive(host))
                     && view.members(group).any(|host| view.holding(host).is_none())
             };
             let to: GroupSet = view.absent_groups().filter(is_due).collect();
-            return (!to.is_empty()).then_some(Entry::BeginTransfer(to));
+            // The check of new processes starts a generation, which would cancel a transfer.
+            return (!to.is_empty() && !has_new_beside_old(view))
+                .then_some(Entry::BeginTransfer(to));
         };
         // Counted before it is in the log, the last attempt would send its receivers to a resync.
         let name = view.run_state.next_generation();

@@ -59,7 +59,10 @@ impl Hosts for HostLookup<'_> {
 
     fn unusual(&self) -> &[HostId] {
         self.unusual.get_or_init(|| {
-            let unassigned = self.view.run_state.assignments().unassigned().map(|(host, _)| host);
+            let unassigned =
+                self.view.run_state.assignments().unassigned().filter_map(|(host, it)| {
+                    (it.role != Role::Spare || self.view.holding(host).is_some()).then_some(host)
+                });
             let mut hosts = Vec::from_iter(unassigned.chain(self.view.absent_hosts()));
             hosts.extend(self.view.leavers().union(self.going));
             hosts.sort();
