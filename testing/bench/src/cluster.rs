@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    ffi::OsString,
     fs::{self, File},
     net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener},
     path::{Path, PathBuf},
@@ -14,7 +15,7 @@ use spareline_coordinator::{
     admin::Client,
     status::{Detail, Status},
 };
-use spareline_net::{Network, Security};
+use spareline_net::{Credentials, Network, Role, Security};
 use spareline_protocol::RunSpec;
 use tempfile::TempDir;
 
@@ -41,7 +42,18 @@ impl Drop for Process {
     }
 }
 
+/// Who can reach the coordinators.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reach {
+    Loopback,
+    /// Only this machine, and only with the cluster's credentials.
+    Tls,
+    /// Other machines at this address, without TLS.
+    Open(IpAddr),
+}
+
 pub struct Cluster {
+    pub credentials: Option<PathBuf>,
     pub addresses: Vec<String>,
     pub client: Client,
     /// Declared before `dir`, so that the processes are killed before their folder is removed.
@@ -49,7 +61,7 @@ pub struct Cluster {
     dir: TempDir,
     keeps_histories: bool,
     /// The flags that every `spareline` command needs in order to use the coordinators' addresses.
-    network_flags: &'static [&'static str],
+    network_flags: Vec<OsString>,
     /// The lines that `follow_histories` has read, and how far it has come in each history.
     followed: (Vec<Line>, BTreeMap<String, u64>),
 }
@@ -58,35 +70,53 @@ impl Cluster {
     /// Starts the coordinators and begins the run. A store in `spec` is relative to the cluster's
     /// folder.
     pub fn start(site: &Site, spec: RunSpec, keeps_histories: bool) -> Result<Self> {
-        Self::start_at(site, spec, keeps_histories, None)
+        Self::start_at(site, spec, keeps_histories, Reach::Loopback)
     }
 
-    /// With an `ip`, the coordinators listen there, without TLS, for hosts on other machines.
     pub fn start_at(
         site: &Site,
         mut spec: RunSpec,
         keeps_histories: bool,
-        ip: Option<IpAddr>,
+        reach: Reach,
     ) -> Result<Self> {
         let mut builder = tempfile::Builder::new();
         let dir = builder.prefix("spareline-bench-").disable_cleanup(site.keep);
         let dir = dir.tempdir_in(spareline_node::existing_path(&site.dir)?)?;
         spec.store = spec.store.map(|store| dir.path().join(store).display().to_string());
-        let addresses = free_addresses(ip.unwrap_or(Ipv4Addr::LOCALHOST.into()))?;
+        let (keys, loopback) = (dir.path().join("keys"), Ipv4Addr::LOCALHOST.into());
+        let (ip, network_flags, credentials) = match reach {
+            Reach::Loopback => (loopback, Vec::new(), None),
+            Reach::Tls => {
+                Credentials::create(&keys, &[])?;
+                (loopback, vec!["--credentials".into(), keys.clone().into()], Some(keys))
+            }
+            Reach::Open(ip) => (ip, vec!["--insecure-network".into()], None),
+        };
+        let addresses = free_addresses(ip)?;
         let mut config = toml::Table::new();
         config.insert("run".into(), toml::Value::try_from(spec)?);
         let by_name: BTreeMap<_, _> = COORDINATORS.iter().zip(&addresses).collect();
         config.insert("coordinators".into(), toml::Value::try_from(by_name)?);
         fs::write(dir.path().join("run.toml"), config.to_string())?;
 
-        let client = Client::new(addresses.clone(), Network::new("bench", Security::Insecure));
-        let network_flags: &[_] = if ip.is_some() { &["--insecure-network"] } else { &[] };
+        let security =
+            Security::from_flags(credentials.as_deref(), Role::Operator, credentials.is_none())?;
+        let client = Client::new(addresses.clone(), Network::new("bench", security));
+
         let (nodes, followed) = Default::default();
-        let mut cluster =
-            Self { addresses, client, nodes, dir, keeps_histories, network_flags, followed };
+        let mut cluster = Self {
+            credentials,
+            addresses,
+            client,
+            nodes,
+            dir,
+            keeps_histories,
+            network_flags,
+            followed,
+        };
         COORDINATORS.into_iter().try_for_each(|name| cluster.start_coordinator(name))?;
         let mut init = Command::new(std::env::current_exe()?.with_file_name("spareline"));
-        init.arg("init").args(network_flags);
+        init.arg("init").args(&cluster.network_flags);
         let init = init.arg("--config").arg(cluster.file("run", "toml")).output()?;
         anyhow::ensure!(init.status.success(), "{}", String::from_utf8_lossy(&init.stderr));
         Ok(cluster)
@@ -121,7 +151,7 @@ impl Cluster {
         let mut command = Command::new(&program);
         command.args([role, "--name", name]).args(flags).stdin(Stdio::null()).stderr(log);
         command.arg("--config").arg(self.file("run", "toml")).arg("--dir").arg(self.folder(name));
-        command.args(self.network_flags);
+        command.args(&self.network_flags);
         if self.keeps_histories {
             command.arg("--history").arg(self.file(name, "jsonl"));
         }

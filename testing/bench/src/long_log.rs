@@ -132,6 +132,7 @@ impl Pool {
         let (coordinators, stats) = (cluster.addresses.clone(), SharedStats::default());
         let mut pool = Self {
             pool_config: PoolConfig {
+                security: Security::Insecure,
                 neighbours: None,
                 leader: None,
                 coordinators,
@@ -151,6 +152,7 @@ impl Pool {
         let name = self.in_repair.pop_front().context("no machine is in repair")?;
         let (domain, listen) = (name.clone(), ([127, 0, 0, 1], 0).into());
         let host_config = HostConfig {
+            members: None,
             name: name.clone(),
             machine: name.clone(),
             machine_hosts: 1,

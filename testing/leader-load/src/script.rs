@@ -73,6 +73,8 @@ pub struct Script {
     computed: Option<Step>,
     began: Now,
     voted_in: Option<Generation>,
+    /// The groups whose batches it has computed again in this step.
+    checked: Vec<GroupId>,
     has_sent_report: bool,
     loaded: Option<(RestoreId, Step)>,
     disk: Disk,
@@ -206,6 +208,7 @@ impl Script {
         }
         (self.has_sent_report, self.voted_in) = (false, None);
         self.holds = self.holds.map(|_| round.step.previous());
+        self.checked.retain(|_| old.step == round.step);
         if old.restore != round.restore {
             (self.holds, self.computed) = (None, None);
             self.send_sums(turn);
@@ -217,7 +220,8 @@ impl Script {
             self.computed.take_if(|it| *it == round.step);
             return;
         };
-        if old.step != round.step || !worked {
+        let is_checker = round.checks.iter().any(|it| it.1 == slot.group);
+        if old.step != round.step || !worked || is_checker {
             self.began = turn.now;
             let jitter = (mix(Self::summary(slot).hash, round.step.0) >> 54) as f64 / 1024.0 * 0.05;
             let compute = if round.sum.is_load() { ms(200) } else { self.pace.compute };
@@ -244,6 +248,15 @@ impl Script {
         }
         (self.computed, self.voted_in, self.has_sent_report) =
             (Some(step), Some(generation), false);
+        self.checked
+            .extend(round.checks.iter().filter(|it| it.1 == slot.group).map(|it| it.0.group));
+        if !round.checks.is_empty() {
+            self.heartbeat(turn);
+            self.has_sent_report = false;
+        }
+        if round.is_only_for_checks {
+            return;
+        }
         let absent = (0..slot.group.0).filter(|&it| !round.participants.contains(GroupId(it)));
         let has_all = !round.has_standbys;
         let place = slot.group.0 - if has_all { 0 } else { absent.count() as u32 };
@@ -262,7 +275,8 @@ impl Script {
             step,
             digest: digest(slot.rank, step.previous()),
             norm_squared: 1.0,
-            summary: (!round.sum.is_load()).then(|| Self::summary(slot)),
+            summary: (!round.sum.is_load() && round.groups.contains(slot.group))
+                .then(|| Self::summary(slot)),
             loss: Some(2.0),
             took: self.pace.compute,
             excused: Duration::ZERO,
@@ -332,10 +346,12 @@ impl Script {
             reach: self.computed.unwrap_or(step).max(step),
             is_applied: true,
         });
+        let outcome = |slot: Slot| (slot.group, PassOutcome::Finite(Self::summary(slot)));
         let done = self.slot.filter(|_| self.computed == Some(self.round.step));
         let passes = done.filter(|_| !self.round.sum.is_load()).map(|slot| Passes {
             id: PassId { step: self.round.step, retry: 0, group_version: self.group_version },
-            own: vec![(slot.group, PassOutcome::Finite(Self::summary(slot)))],
+            own: Vec::from_iter(self.round.groups.contains(slot.group).then(|| outcome(slot))),
+            checks: self.checked.iter().map(|&group| outcome(Slot { group, ..slot })).collect(),
             ..Passes::default()
         });
         let (restore, ready_for, computed) = (self.round.restore, self.ready_for, self.computed);

@@ -4,6 +4,7 @@
 mod faults;
 mod plot;
 mod rig;
+mod sections;
 mod shape;
 mod steady;
 pub mod stub_pool;

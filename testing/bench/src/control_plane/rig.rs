@@ -10,15 +10,16 @@ use std::{
 
 use anyhow::{Result, ensure};
 use spareline_node::unix_seconds;
-use spareline_protocol::{RunSpec, Step};
+use spareline_protocol::{CheckPolicy, RunSpec, Step};
 use tokio::time::sleep;
 
 use super::{
+    sections::{POOLS_MIN, Sections},
     shape::{SLOTS_PER_DOMAIN, Shape},
     stub_pool::{Share, StubPool},
 };
 use crate::{
-    cluster::{COORDINATORS, Cluster, Process, Site, until},
+    cluster::{COORDINATORS, Cluster, Process, Reach, Site, until},
     figures::row,
     history::Line,
     stub_host::{Stats, StepTimes},
@@ -31,7 +32,7 @@ const POOLS_PER_THREAD: usize = 24;
 #[derive(clap::Args)]
 pub(super) struct Setup {
     /// The hosts of a group. Each 64 of them are a domain of 8 machines, with a ninth of spares
-    #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u32).range(64..=4096))]
+    #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u32).range(64..=8192))]
     pub ranks: u32,
     /// Time only launch and steps. Every host then stores a part of each sum, and not two of each lane
     #[arg(long)]
@@ -48,6 +49,9 @@ pub(super) struct Setup {
     /// that ten times as many fit
     #[arg(long)]
     channels: bool,
+    /// Run only the leads, with scripted members. Those of one section have sockets, and vote last
+    #[arg(long, requires = "no_faults", conflicts_with_all = ["channels", "listen", "dial_leader_only", "start_within"])]
+    scripted: bool,
     /// Let arriving hosts dial only the first leader. The coordinators share one network interface
     #[arg(long, requires = "no_faults")]
     dial_leader_only: bool,
@@ -66,6 +70,8 @@ pub(super) struct Rig {
     pub(super) cluster: Cluster,
     pub(super) shape: Shape,
     pub(super) compute: Duration,
+    /// How many hosts have real connections.
+    connected: u32,
     /// The last step that was waited for.
     pub(super) step: Step,
     /// The names of the hosts that the benchmark has ended.
@@ -86,11 +92,26 @@ impl Rig {
             // with a large one do. A standby then fetches the sum from its whole lane, and the
             // connections of hundreds of standbys would swamp the machine that they share.
             link_mbit: setup.no_faults.into(),
+            // Scripted hosts compute no checks.
+            checks: if setup.scripted {
+                CheckPolicy { sample_share: 0.0, ..CheckPolicy::default() }
+            } else {
+                CheckPolicy::default()
+            },
             ..RunSpec::default()
         };
         let (mut stub_pools, _local_pools) = gather_pools(shape, setup).await?;
+        let section_ranks = setup.scripted.then(|| spec.ranks_per_relay());
+        let sections = section_ranks.map(|it| Sections::hosts(shape, it));
+        let connected =
+            sections.map_or(shape.hosts(), |it| (it.len() + it[it.len() - 1].len() - 1) as u32);
         let launched_t = unix_seconds();
-        let cluster = Cluster::start_at(site, spec, true, setup.listen.map(|it| it.ip()))?;
+        let cluster = Cluster::start_at(
+            site,
+            spec,
+            true,
+            setup.listen.map_or(Reach::Tls, |it| Reach::Open(it.ip())),
+        )?;
         let mut leader = None;
         if setup.dial_leader_only {
             let name = cluster.status().await?.coordinator;
@@ -108,13 +129,16 @@ impl Rig {
                 start_within: Duration::from_secs(setup.start_within),
                 coordinators: cluster.addresses.clone(),
                 uses_channels: setup.channels,
+                credentials: cluster.credentials.clone(),
+                sections: section_ranks.map(|ranks| Sections { ranks, pool: nth, pools: count }),
                 leader,
             })?;
         }
         row("hosts", format!("{} in {groups} groups and {count} processes", shape.hosts()));
 
         let (step, dead) = (Step(0), BTreeSet::new());
-        let mut rig = Self { stub_pools, _local_pools, cluster, shape, compute, step, dead };
+        let mut rig =
+            Self { stub_pools, _local_pools, cluster, shape, compute, connected, step, dead };
         // This fails at once if a pool could not start its hosts.
         rig.stats()?;
         let (first, size) = rig.next_commit().await?;
@@ -125,7 +149,7 @@ impl Rig {
     }
 
     pub(super) fn live_hosts(&self) -> u32 {
-        self.shape.hosts() - self.dead.len() as u32
+        self.connected - self.dead.len() as u32
     }
 
     /// The statistics of all hosts, from the last step that was waited for.
@@ -183,6 +207,7 @@ async fn gather_pools(shape: Shape, setup: &Setup) -> Result<(Vec<StubPool>, Vec
     let cores = thread::available_parallelism()?.get() as u32;
     let needed = shape.hosts().div_ceil(HOSTS_PER_PROCESS_MAX);
     let count = setup.pools.unwrap_or(needed.max(cores * 7 / 8));
+    let count = count.max(POOLS_MIN * u32::from(setup.scripted));
     let mut command = Command::new(std::env::current_exe()?);
     command.arg("stub-pool").arg(listener.local_addr()?.to_string());
     let local = (0..count).filter(|_| setup.listen.is_none()).map(|_| command.spawn().map(Process));

@@ -6,16 +6,21 @@ use std::{
     io::{BufRead, BufReader, Write},
     net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream},
     ops::Range,
+    path::PathBuf,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use spareline_net::{Role, Security};
 use spareline_node::unix_seconds;
 use spareline_protocol::Step;
 use tokio::runtime::Handle;
 
-use super::shape::{self, HOSTS_PER_MACHINE, Shape};
+use super::{
+    sections::Sections,
+    shape::{self, HOSTS_PER_MACHINE, Shape},
+};
 use crate::{
     cluster::until,
     stub_host::{self, HostConfig, PoolConfig, SharedStats, Stats},
@@ -50,6 +55,9 @@ pub struct Share {
     pub coordinators: Vec<String>,
     pub uses_channels: bool,
     pub leader: Option<usize>,
+    pub credentials: Option<PathBuf>,
+    /// If set, this says which hosts to start, and `hosts` does not.
+    pub sections: Option<Sections>,
 }
 
 /// How hosts die.
@@ -79,6 +87,11 @@ pub async fn serve(args: Args) -> Result<()> {
         let share: Share = lines.read()?;
         let pool_config = PoolConfig {
             coordinators: share.coordinators.clone(),
+            security: Security::from_flags(
+                share.credentials.as_deref(),
+                Role::Host,
+                share.credentials.is_none(),
+            )?,
             compute: share.compute,
             commit_delay: COMMIT_DELAY,
             stats: SharedStats::default(),
@@ -86,7 +99,10 @@ pub async fn serve(args: Args) -> Result<()> {
             neighbours: share.uses_channels.then(Default::default),
         };
         let start = |host| Ok((host, stub_host::start(config_of(host, &share, ip), &pool_config)?));
-        let mut hosts = share.hosts.clone().map(start).collect::<Result<BTreeMap<_, _>>>()?;
+        let mut hosts: BTreeMap<_, _> = match share.sections {
+            Some(it) => it.start(&share, ip, &pool_config)?.into_iter().collect(),
+            None => share.hosts.clone().map(start).collect::<Result<_>>()?,
+        };
         while let Ok(request) = lines.read() {
             match request {
                 Request::Clock => lines.write(&unix_seconds())?,
@@ -106,7 +122,7 @@ pub async fn serve(args: Args) -> Result<()> {
     tokio::task::spawn_blocking(answer).await?
 }
 
-fn config_of(host: u32, share: &Share, ip: IpAddr) -> HostConfig {
+pub(super) fn config_of(host: u32, share: &Share, ip: IpAddr) -> HostConfig {
     // If all hosts dialled from one address, they would run out of ports.
     let (ip, nth) = if ip.is_loopback() {
         let first = Ipv4Addr::new(127, 64, 0, 1).to_bits();
@@ -123,6 +139,7 @@ fn config_of(host: u32, share: &Share, ip: IpAddr) -> HostConfig {
         domain: format!("d{}", shape::domain_of(host).start),
         placement_hint: share.shape.placement_hint(host),
         listen: SocketAddr::new(ip, (FIRST_PORT + nth) as u16),
+        members: None,
         delay: share.start_within.mul_f64(turn) + Duration::from_millis(rand::random_range(0..250)),
     }
 }

@@ -5,11 +5,13 @@
 
 mod config;
 mod connections;
+mod crowd;
 mod dial;
 mod disk;
 mod pipe;
 mod stats;
 pub mod trainer;
+pub mod wired_crowd;
 
 use std::{
     collections::VecDeque,
@@ -20,9 +22,9 @@ use std::{
     time::Duration,
 };
 
-use spareline_host_core::{Config, Done, Effect, Event, Host};
-use spareline_net::{Listener, Network, Purpose, Role, Security};
-use spareline_protocol::{Identity, Incarnation, Model, Peer, PeerMessage, Refusal, SumDiskEvent};
+use spareline_host_core::{Config, Done, Effect, Event, Host, MemberId};
+use spareline_net::{Listener, Network, Purpose, Role};
+use spareline_protocol::{Model, PeerMessage, Refusal, SumDiskEvent};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until},
@@ -33,9 +35,16 @@ pub use self::{
     config::{HostConfig, PoolConfig},
     stats::{SharedStats, Stats, StepTimes},
 };
-use self::{connections::Connections, disk::Disk, trainer::Trainer};
+use self::{
+    connections::Connections,
+    crowd::{Crowd, TICK},
+    disk::Disk,
+    trainer::Trainer,
+};
 
 const INBOX_MAX: usize = 64;
+/// Scripted members are numbered from here on.
+const FIRST_SCRIPTED: u64 = 1 << 32;
 /// So many that each host of a lane saves a shard of every checkpoint.
 const PARAMETERS: u64 = 400_000_000_000;
 
@@ -65,26 +74,24 @@ struct StubHost {
     stats: SharedStats,
     delay: Duration,
     uses_channels: bool,
+    /// The scripted members, and when they act next.
+    crowd: Option<(Crowd, Instant)>,
 }
 
 pub fn start(host_config: HostConfig, pool_config: &PoolConfig) -> Result<Running, Refusal> {
-    let HostConfig { name, machine, machine_hosts, domain, placement_hint, listen, delay } =
-        host_config;
-    let network = Network::new(&name, Security::Insecure);
+    let (mut identity, HostConfig { listen, delay, members, .. }) =
+        (host_config.identity(), host_config);
+    let network = Network::new(&identity.name, pool_config.security.clone());
     let listener = network.listen(listen, Role::Host, |_| Ok(()))?;
-    let (me, address) = (Incarnation(rand::random()), listener.local_address());
-    let peer = Peer { incarnation: me, address, trainer_port: 0 };
-    let arrival = Purpose::arrival(&domain, &machine, machine_hosts);
-    let identity = Identity {
-        machine,
-        machine_hosts,
-        name,
-        domain,
-        run_name: None,
-        peer,
-        placement_hint,
-        last_step: None,
-    };
+    identity.peer.address = listener.local_address();
+    let (peer, arrival) = (
+        identity.peer,
+        match members {
+            // The rest of its domain will never dial.
+            Some(_) => Purpose::Control,
+            None => Purpose::arrival(&identity.domain, &identity.machine, identity.machine_hosts),
+        },
+    );
     let (inputs, inbox) = mpsc::channel(INBOX_MAX);
     let has_power = Arc::new(AtomicBool::new(true));
     let stub_host = StubHost {
@@ -104,7 +111,8 @@ pub fn start(host_config: HostConfig, pool_config: &PoolConfig) -> Result<Runnin
         answer: None,
         stats: pool_config.stats.clone(),
         delay,
-        uses_channels: pool_config.neighbours.is_some(),
+        uses_channels: pool_config.neighbours.is_some() || members.is_some(),
+        crowd: members.map(|(it, pace)| (Crowd::new(it, pace, pool_config), Instant::now())),
     };
     Ok(Running {
         _task: AbortOnDropHandle::new(tokio::spawn(stub_host.run(listener, inbox))),
@@ -133,6 +141,12 @@ impl StubHost {
                 return std::future::pending().await;
             }
             self.pending.extend(event);
+            if let Some((crowd, due)) = self.crowd.as_mut().filter(|it| it.1 <= Instant::now()) {
+                *due = Instant::now().max(*due + TICK);
+                let event =
+                    |(nth, up)| Event::FromMember(MemberId(FIRST_SCRIPTED + nth as u64), up);
+                self.pending.extend(crowd.poll(self.started.elapsed()).into_iter().map(event));
+            }
             while let Some(event) = self.pending.pop_front() {
                 for effect in self.host.handle(self.started.elapsed(), event) {
                     self.carry_out(effect);
@@ -140,6 +154,7 @@ impl StubHost {
             }
             let wake_at = self.started + self.host.wake_at();
             let wake_at = self.answer.as_ref().map_or(wake_at, |(due, _)| wake_at.min(*due));
+            let wake_at = self.crowd.as_ref().map_or(wake_at, |(_, due)| wake_at.min(*due));
             if alarm.deadline() != wake_at || alarm.is_elapsed() {
                 alarm.as_mut().reset(wake_at);
             }
@@ -153,12 +168,27 @@ impl StubHost {
             }
             Effect::Voted(vote) => self.stats.lock().note_vote(vote.step),
             Effect::Up(route, up) => self.connections.send_up(route, &up),
-            Effect::ToMembers(members, down) => self.connections.send_down(&members, &down),
+            Effect::ToMembers(members, down) => {
+                self.connections.send_down(&members, &down);
+                if let Some((crowd, _)) = &mut self.crowd {
+                    let scripted = members
+                        .iter()
+                        .filter_map(|it| Some(it.0.checked_sub(FIRST_SCRIPTED)? as usize));
+                    crowd.hear(self.started.elapsed(), scripted.collect(), down);
+                }
+            }
             Effect::CloseMember(member) => self.connections.close_member(member),
             // Hosts that wait ping four others, which would take eight sockets for each.
             Effect::ToPeer { peer, message: PeerMessage::Ping, payload } if self.uses_channels => {
                 let message = PeerMessage::Pong;
                 self.pending.push_back(Event::FromPeer { peer, message, payload });
+            }
+            // A scripted host has no listener, so its part as a keeper is played here.
+            Effect::ToPeer { peer, message, payload } if self.crowd.is_some() => {
+                if let PeerMessage::KeepStripe { file, .. } = message {
+                    let message = PeerMessage::DoneKeeping(file);
+                    self.pending.push_back(Event::FromPeer { peer, message, payload });
+                }
             }
             Effect::ToPeer { peer, message, payload } => {
                 self.connections.send_across(peer, &message, payload);

@@ -55,7 +55,8 @@ impl Stats {
     pub(super) fn note_heard(&mut self, me: Incarnation, route: Route, down: &Down) {
         match down {
             Down::To(host, _) if *host != me => {}
-            Down::To(_, Notice::Welcome { .. }) => {
+            Down::Welcomes(hosts, _) if hosts.iter().all(|it| it.0 != me) => {}
+            Down::Welcomes(..) | Down::To(_, Notice::Welcome { .. }) => {
                 (self.welcomes, self.welcomed_t) = (self.welcomes + 1, unix_seconds());
             }
             Down::All(Notice::Advance { records, .. }) => {
