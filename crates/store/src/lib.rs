@@ -12,6 +12,7 @@
 #![warn(missing_docs)]
 
 mod blocking;
+mod direct;
 mod durable;
 mod export;
 mod origin;
@@ -19,6 +20,7 @@ mod piece;
 mod shard_bytes;
 pub mod shard_store;
 pub mod snapshot;
+mod sum_file;
 pub mod sum_store;
 mod transfer;
 

@@ -14,19 +14,20 @@ use spareline_node::{Event, Moment, write_atomically};
 use spareline_protocol::{RunId, Shard, ShardId};
 use tokio::time::{Instant, sleep};
 
-use super::{
-    ShardStore,
+use super::{ShardStore, name, partial::Partial, stamp::Stamp};
+use crate::{
+    blocking::blocking,
     direct::{self, Via},
-    name,
-    partial::Partial,
 };
-use crate::blocking::blocking;
 
 /// The most that one reader reads before it releases the lock. The allocator would map a larger
 /// buffer afresh each time.
 const READ_BYTES_MAX: u64 = 1 << 20;
 const SCRUB_BYTES_PER_S: f64 = 32e6;
 const SCRUB_INTERVAL: Duration = Duration::from_millis(1500);
+/// Reading shards without a pause takes 2% of a core from the training, so a sound one whose stamp has
+/// not changed is read only this often.
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(600);
 /// The folder for shards that the log does not know. The shard store never looks into it.
 const SET_ASIDE: &str = "set-aside";
 const TEST_WRITE_BYTES: usize = 64 << 10;
@@ -54,7 +55,7 @@ pub async fn check_local(dir: &Path, run: RunId, shard: &Shard) -> bool {
 }
 
 impl ShardStore {
-    fn path_of(&self, shard: &Shard) -> PathBuf {
+    pub(super) fn path_of(&self, shard: &Shard) -> PathBuf {
         self.0.folder.join(name::file_name(shard))
     }
 
@@ -93,6 +94,7 @@ impl ShardStore {
                 })
             };
             persist().inspect_err(|error| shard_store.report_trouble(shard.id, error))?;
+            shard_store.note_sound(shard, Stamp::of(&shard_store.path_of(&shard)));
             shard_store.record_stored(&shard);
             if arrival == Arrival::Saved {
                 shard_store.0.config.hooks.reach(Moment::Checkpoint);
@@ -269,10 +271,29 @@ impl ShardStore {
             if self.0.state.lock().disk_trouble.is_some() {
                 self.run_locked(&self.0.writing, Self::try_writing).await;
             }
-            for shard in self.files() {
-                self.check(shard, CheckMode::Scrub).await;
+            self.scrub().await;
+        }
+    }
+
+    async fn scrub(&self) {
+        for shard in self.files() {
+            let path = self.path_of(&shard);
+            let stamp = blocking(move || Stamp::of(&path)).await;
+            let known = self.0.state.lock().stamps.get(&shard).copied();
+            let is_fresh =
+                |(known, at): (_, Instant)| Some(known) == stamp && at.elapsed() < READ_AGAIN_AFTER;
+            if !(self.has(&shard) && known.is_some_and(is_fresh))
+                && self.check(shard, CheckMode::Scrub).await
+            {
+                self.note_sound(shard, stamp);
             }
         }
+    }
+
+    fn note_sound(&self, shard: Shard, stamp: Option<Stamp>) {
+        let state = &mut *self.0.state.lock();
+        state.stamps.retain(|it, _| state.shards.contains(it));
+        state.stamps.extend(stamp.map(|stamp| (shard, (stamp, Instant::now()))));
     }
 
     /// Clears the disk error if a test write succeeds. The leader gives no work to a host with a

@@ -19,7 +19,7 @@ use spareline_protocol::{
 use tokio::{sync::Semaphore, task::AbortHandle};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::name::folder_in;
+use super::{name::folder_in, stamp::Stamp};
 use crate::{RunIndex, Store};
 
 /// The most shards that a host fetches at once.
@@ -86,6 +86,8 @@ pub(super) struct State {
     pub(super) shards: BTreeSet<Shard>,
     pub(super) saved: BTreeMap<ShardId, Shard>,
     pub(super) damaged: BTreeSet<Shard>,
+    /// When each sound shard was last written or scrubbed, and how its file looked then.
+    pub(super) stamps: BTreeMap<Shard, (Stamp, tokio::time::Instant)>,
     /// Downloads that could not be written to disk, all of one step. The leader says when to free
     /// them.
     pub(super) in_memory: BTreeMap<Shard, Bytes>,

@@ -9,12 +9,12 @@ use bytes::{Bytes, BytesMut};
 use futures_util::{StreamExt, stream};
 use spareline_protocol::{Shard, Source};
 
-use super::{
-    ShardStore, ShardStoreEvent,
+use super::{ShardStore, ShardStoreEvent, disk::CheckMode};
+use crate::{
+    blocking::blocking,
     direct::{self, Via},
-    disk::CheckMode,
+    fetch_remote,
 };
-use crate::{blocking::blocking, fetch_remote};
 
 /// A blocking thread is released after this many bytes, because other hosts fetch from this disk
 /// too.

@@ -8,7 +8,6 @@
 //! It runs as tasks on the host's runtime. Files and hashing go to the blocking pool. Jobs that
 //! need the durable tier have a thread of their own.
 
-mod direct;
 mod disk;
 mod handle;
 mod jobs;
@@ -17,6 +16,7 @@ mod name;
 mod partial;
 mod serve;
 mod shard_writer;
+mod stamp;
 mod store_thread;
 mod stream;
 

@@ -10,7 +10,7 @@ use parking_lot::MutexGuard;
 use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
 
-use super::ShardStore;
+use super::{ShardStore, stamp::Stamp};
 
 /// A file that is removed when it is dropped, unless it has become a shard.
 pub(super) struct Partial {
@@ -78,6 +78,7 @@ impl Partial {
     /// When this returns, the file is at `path` and survives a power cut.
     pub fn persist(mut self, path: &Path) -> io::Result<()> {
         let file = self.file.take().expect("it is not a shard yet");
+        Stamp::backdate(file.as_file());
         file.as_file().sync_all()?;
         file.persist(path)?;
         File::open(path.parent().expect("a shard is in a folder"))?.sync_all()

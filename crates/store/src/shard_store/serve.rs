@@ -7,8 +7,11 @@ use spareline_net::{Connection, FrameWriter};
 use spareline_protocol::Shard;
 use tokio::time::timeout;
 
-use super::{ShardStore, direct::Via, disk::CheckMode};
-use crate::transfer::{Answer, IDLE_TIMEOUT, Request};
+use super::{ShardStore, disk::CheckMode};
+use crate::{
+    direct::Via,
+    transfer::{Answer, IDLE_TIMEOUT, Request},
+};
 
 /// Frames are small, so that the reader sees progress on a slow link and does not time out.
 const FRAME_BYTES: usize = 256 << 10;

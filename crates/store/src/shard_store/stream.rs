@@ -11,12 +11,12 @@ use spareline_protocol::{Shard, Source};
 
 use super::{
     ShardStore,
-    direct::Via,
     disk::{Arrival, CheckMode},
     partial::Partial,
 };
 use crate::{
     blocking::blocking,
+    direct::Via,
     transfer::{Incoming, from_holders},
 };
 

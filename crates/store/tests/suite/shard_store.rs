@@ -246,6 +246,24 @@ async fn the_scrub_finds_damage_that_nobody_reads() {
 }
 
 #[tokio::test]
+async fn the_scrub_does_not_read_a_shard_that_nothing_has_written_to() {
+    use rustix::fs::inotify::{CreateFlags, WatchFlags, add_watch, init};
+
+    let dir = tempdir().unwrap();
+    let mut host = Host::start(dir.path(), None);
+    host.save(5, 1000).await;
+    let older = host.files().remove(0);
+    host.save(6, 1000).await;
+    let newer = host.files().into_iter().find(|it| *it != older).unwrap();
+    let reads = init(CreateFlags::NONBLOCK).unwrap();
+    add_watch(&reads, newer, WatchFlags::ACCESS).unwrap();
+    // The scrub comes to the older one last.
+    fs::write(older, [0; 1000]).unwrap();
+    host.until(|inventory| inventory.damaged.len() == 1).await;
+    assert_eq!(rustix::io::read(&reads, &mut [0; 256]), Err(rustix::io::Errno::AGAIN));
+}
+
+#[tokio::test]
 async fn a_shard_that_was_read_wrongly_stays_and_counts_again_once_it_is_right() {
     let dir = tempdir().unwrap();
     let mut host = Host::start(dir.path(), None);

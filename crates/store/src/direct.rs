@@ -1,8 +1,7 @@
-//! A restore reads large shards that nobody else needs straight from the disk, past the page cache.
+//! Direct I/O, for large files that nobody else needs: a restore's shards, and the stored sums.
 //!
-//! Reading through the cache would fault in fresh memory twice for each byte. If the system has no
-//! direct I/O, this falls back to buffered reads. Writes always go through the cache:
-//! `journal/what-a-save-costs.md` says why.
+//! The page cache would take fresh memory and a copy for each byte. If the system has no direct I/O,
+//! all goes through the cache. So do the writes of shards: `journal/what-a-save-costs.md` says why.
 
 use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
 
@@ -11,11 +10,13 @@ use spareline_protocol::Shard;
 
 /// A smaller file is always read through the cache, where it costs little and may already be.
 const FILE_BYTES_MIN: u64 = 16 << 20;
+/// A direct write waits for the disk, so smaller ones are left to the cache, which joins them.
+const WRITE_BYTES_MIN: usize = 384 << 10;
 /// What a direct transfer's address, offset and length must be multiples of, on nearly any disk.
 const ALIGNMENT: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Via {
+pub(crate) enum Via {
     /// For a shard that was just written, or that others will want too.
     Cache,
     Disk,
@@ -30,7 +31,7 @@ impl Via {
 }
 
 /// Reads a range of a file of `size_bytes`.
-pub(super) fn read(file: &File, size_bytes: u64, range: Range<u64>, via: Via) -> io::Result<Bytes> {
+pub(crate) fn read(file: &File, size_bytes: u64, range: Range<u64>, via: Via) -> io::Result<Bytes> {
     let is_direct = via == Via::Disk && bypass_cache(file, size_bytes);
     let alignment = if is_direct { ALIGNMENT } else { 1 };
     let first = range.start - range.start % alignment as u64;
@@ -41,7 +42,7 @@ pub(super) fn read(file: &File, size_bytes: u64, range: Range<u64>, via: Via) ->
 }
 
 /// Memory that a whole file can be read into by [`fill`], in parts of whole mebibytes.
-pub(super) fn buffer_for_file(file: &File, size_bytes: u64, via: Via) -> io::Result<BytesMut> {
+pub(crate) fn buffer_for_file(file: &File, size_bytes: u64, via: Via) -> io::Result<BytesMut> {
     let alignment = if via == Via::Disk && bypass_cache(file, size_bytes) { ALIGNMENT } else { 1 };
     aligned(usize::try_from(size_bytes).map_err(io::Error::other)?, alignment)
 }
@@ -56,7 +57,7 @@ fn aligned(size_bytes: usize, alignment: usize) -> io::Result<BytesMut> {
 }
 
 /// Reads at least `wanted_bytes` from `offset` on. A direct read may need more room than that.
-pub(super) fn fill(
+pub(crate) fn fill(
     file: &File,
     buffer: &mut [u8],
     offset: u64,
@@ -73,13 +74,62 @@ pub(super) fn fill(
     Ok(())
 }
 
+/// Bytes that are to follow one another in a file, gathered for one write.
+pub(crate) struct Run {
+    /// It is aligned, and stands for the file from the start of the run's first page.
+    buffer: BytesMut,
+    /// In the file.
+    range: Range<u64>,
+}
+
+impl Run {
+    pub fn with_room(size_bytes: usize) -> io::Result<Self> {
+        Ok(Self { buffer: aligned(size_bytes + ALIGNMENT, ALIGNMENT)?, range: 0..0 })
+    }
+
+    /// The memory for these bytes of the file. Writes the run first, unless they can join it.
+    pub fn extend(&mut self, file: &File, offset: u64, size_bytes: usize) -> io::Result<&mut [u8]> {
+        if offset != self.range.end || self.used().end + size_bytes > self.buffer.len() {
+            self.write(file)?;
+            self.range = offset..offset;
+        }
+        let start = self.used().end;
+        let room =
+            self.buffer.get_mut(start..start + size_bytes).ok_or(io::ErrorKind::InvalidInput)?;
+        self.range.end += size_bytes as u64;
+        Ok(room)
+    }
+
+    /// Empties the run. The pages that it shares with its neighbours go through the cache.
+    pub fn write(&mut self, file: &File) -> io::Result<()> {
+        let Range { mut start, end } = self.used();
+        let base = std::mem::replace(&mut self.range.start, self.range.end) - start as u64;
+        if end - start >= WRITE_BYTES_MIN {
+            let pages = start.next_multiple_of(ALIGNMENT)..end - end % ALIGNMENT;
+            file.write_all_at(&self.buffer[start..pages.start], base + start as u64)?;
+            start = pages.start;
+            if set_direct(file, true).is_ok() {
+                let (bytes, offset) = (&self.buffer[pages], base + start as u64);
+                start += transfer(file, || file.write_at(bytes, offset))?;
+                set_direct(file, false)?;
+            }
+        }
+        file.write_all_at(&self.buffer[start..end], base + start as u64)
+    }
+
+    fn used(&self) -> Range<usize> {
+        let start = (self.range.start % ALIGNMENT as u64) as usize;
+        start..start + (self.range.end - self.range.start) as usize
+    }
+}
+
 /// Returns whether the file's transfers are now direct.
 fn bypass_cache(file: &File, size_bytes: u64) -> bool {
     size_bytes >= FILE_BYTES_MIN && set_direct(file, true).is_ok()
 }
 
-/// Runs one read. Some file systems accept `O_DIRECT` and then fail the read, so it is retried
-/// without.
+/// Runs one read or write. Some file systems accept `O_DIRECT` and then fail that, so it is
+/// retried without.
 fn transfer(file: &File, mut attempt: impl FnMut() -> io::Result<usize>) -> io::Result<usize> {
     loop {
         return match attempt() {
@@ -103,6 +153,27 @@ fn set_direct(file: &File, is_direct: bool) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    proptest::proptest! {
+        #![proptest_config(proptest::prelude::ProptestConfig::with_cases(24))]
+        #[test]
+        fn runs_leave_what_plain_writes_would(
+            slot_bytes in 1..300_000usize,
+            spans in proptest::collection::vec((0..12usize, 1..9usize), 1..5),
+        ) {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let (mut run, mut expected) = (Run::with_room(1 << 20).unwrap(), Vec::new());
+            for (nth, slot) in spans.iter().flat_map(|&(at, count)| at..at + count).enumerate() {
+                let bytes: Vec<_> = (0..slot_bytes).map(|i| ((nth + i) % 251) as u8).collect();
+                let offset = slot * slot_bytes;
+                run.extend(file.as_file(), offset as u64, slot_bytes)?.copy_from_slice(&bytes);
+                expected.resize(expected.len().max(offset + slot_bytes), 0);
+                expected[offset..][..slot_bytes].copy_from_slice(&bytes);
+            }
+            run.write(file.as_file())?;
+            proptest::prop_assert!(std::fs::read(&file)? == expected);
+        }
+    }
 
     #[test]
     fn files_of_any_size_read_back_from_any_offset() {

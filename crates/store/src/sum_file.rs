@@ -1,0 +1,179 @@
+//! One file of a stored sum.
+//!
+//! A file is a row of equal slots, one for each block of the stripe. A slot holds the block's
+//! length and checksum, and then its bytes. The checksum also covers the file's name and the
+//! block's number, so a slot that was never written, or that belongs elsewhere, reads as damaged.
+//! A finished file ends with the count of its blocks, the size of the largest, the total of their
+//! checksums, and a mark. Earlier releases wrote only the mark, which is enough to serve a file.
+
+use std::{collections::BTreeMap, fs::File, io, os::unix::fs::FileExt, path::Path};
+
+use bytes::{Buf, Bytes};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use spareline_protocol::{Chunk, StoredBlock, SumFile};
+
+use crate::direct::Run;
+
+const HEADER_BYTES: usize = 8;
+/// Follows the last block of a finished file.
+const END_MARK: [u8; 8] = *b"finished";
+pub const TRAILER_BYTES: usize = 12 + END_MARK.len();
+/// No block is as large as this. The bound is for sizes that come from a peer.
+const BLOCK_BYTES_MAX: u32 = 1 << 20;
+/// A longer write is no faster, and its memory would leave the processor's cache.
+const RUN_BYTES_MAX: u64 = 2 << 20;
+/// A file with this many unsynced bytes is synced when the disk has nothing else to do. The sync that
+/// a commit waits for then has little left to write.
+const EARLY_SYNC_BYTES: usize = 8 << 20;
+
+/// A file that is being written.
+pub struct OpenFile {
+    name: SumFile,
+    file: File,
+    block_bytes_max: u32,
+    /// The latest slots, which the file does not have yet.
+    run: Run,
+    /// By block. A block that is written again replaces its checksum.
+    checksums: BTreeMap<u32, u32>,
+    unsynced_bytes: usize,
+    is_name_synced: bool,
+}
+
+impl OpenFile {
+    /// For a `file` that is empty.
+    pub fn new(file: File, name: SumFile, blocks: u32, block_bytes_max: u32) -> io::Result<Self> {
+        let size_bytes = size_bytes(blocks, block_bytes_max);
+        // Blocks come in any order, which would otherwise scatter them over the disk.
+        let _ = fallocate(&file, FallocateFlags::KEEP_SIZE, 0, size_bytes);
+        let run = Run::with_room(size_bytes.min(RUN_BYTES_MAX) as usize)?;
+        let checksums = BTreeMap::new();
+        Ok(Self {
+            name,
+            file,
+            block_bytes_max,
+            run,
+            checksums,
+            unsynced_bytes: 0,
+            is_name_synced: false,
+        })
+    }
+
+    pub fn write(&mut self, block: u32, bytes: &[u8]) -> io::Result<()> {
+        // Most blocks have been written early, and have not changed since.
+        if self.checksums.get(&block).is_some_and(|&it| it == checksum(self.name, block, bytes)) {
+            return Ok(());
+        }
+        let offset = offset(self.name, self.block_bytes_max, block);
+        let slot =
+            self.run.extend(&self.file, offset, slot_bytes(self.block_bytes_max) as usize)?;
+        let (header, room) = slot.split_at_mut(HEADER_BYTES);
+        let (copy, padding) = room.split_at_mut_checked(bytes.len()).ok_or_else(damaged)?;
+        copy.copy_from_slice(bytes);
+        padding.fill(0);
+        // The trainer may be writing to an early block again, so only the copy can be relied on.
+        let checksum = checksum(self.name, block, copy);
+        header.copy_from_slice([bytes.len() as u32, checksum].map(u32::to_le_bytes).as_flattened());
+        self.checksums.insert(block, checksum);
+        self.unsynced_bytes += bytes.len();
+        Ok(())
+    }
+
+    pub fn is_due_for_sync(&self) -> bool {
+        !self.is_name_synced || self.unsynced_bytes >= EARLY_SYNC_BYTES
+    }
+
+    pub fn sync(&mut self, folder: &Path) -> io::Result<()> {
+        self.run.write(&self.file)?;
+        if std::mem::take(&mut self.unsynced_bytes) > 0 {
+            self.file.sync_data()?;
+        }
+        if !std::mem::replace(&mut self.is_name_synced, true) {
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// Makes the file durable, and returns the total of its blocks' checksums.
+    pub fn finish(mut self, folder: &Path) -> io::Result<u32> {
+        self.run.write(&self.file)?;
+        let checksum = self.checksums.values().fold(0u32, |sum, it| sum.wrapping_add(*it));
+        let fields = [self.checksums.len() as u32, self.block_bytes_max, checksum];
+        let trailer = [fields.map(u32::to_le_bytes).as_flattened(), &END_MARK].concat();
+        self.file.write_all_at(&trailer, self.file.metadata()?.len())?;
+        self.unsynced_bytes += trailer.len();
+        self.sync(folder)?;
+        // A sum is hardly ever read, so its pages should not push others out of the cache.
+        let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
+        Ok(checksum)
+    }
+}
+
+/// The total of the checksums, if the file has every block that it was finished with.
+pub fn verify(file: &File, name: SumFile) -> io::Result<u32> {
+    let trailer = last_bytes::<TRAILER_BYTES>(file)?;
+    let mut fields = &trailer[..];
+    let [count, block_bytes_max, expected] = [(); 3].map(|()| fields.get_u32_le());
+    let (Chunk { index, of }, mut total) = (name.stripe, 0u32);
+    for block in (index..u32::MAX).step_by(of as usize).take(count as usize) {
+        total = total.wrapping_add(read_block(file, name, block_bytes_max, block)?.checksum);
+    }
+    if total != expected {
+        return Err(damaged());
+    }
+    Ok(total)
+}
+
+/// Without the trailer.
+pub fn size_bytes(blocks: u32, block_bytes_max: u32) -> u64 {
+    u64::from(blocks) * slot_bytes(block_bytes_max.min(BLOCK_BYTES_MAX))
+}
+
+pub fn read_block(
+    file: &File,
+    name: SumFile,
+    block_bytes_max: u32,
+    block: u32,
+) -> io::Result<StoredBlock> {
+    let (mut header, offset) = ([0; HEADER_BYTES], offset(name, block_bytes_max, block));
+    file.read_exact_at(&mut header, offset)?;
+    let mut header = &header[..];
+    let (size_bytes, logged) = (header.get_u32_le(), header.get_u32_le());
+    if size_bytes > block_bytes_max.min(BLOCK_BYTES_MAX) {
+        return Err(damaged());
+    }
+    let mut bytes = vec![0; size_bytes as usize];
+    file.read_exact_at(&mut bytes, offset + HEADER_BYTES as u64)?;
+    let checksum = checksum(name, block, &bytes);
+    let block = StoredBlock { block, checksum, bytes: Bytes::from(bytes) };
+    if checksum == logged { Ok(block) } else { Err(damaged()) }
+}
+
+fn damaged() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "a block is damaged")
+}
+
+pub fn is_finished(path: &Path) -> bool {
+    File::open(path).and_then(|file| last_bytes(&file)).is_ok_and(|end| end == END_MARK)
+}
+
+fn last_bytes<const N: usize>(file: &File) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    file.read_exact_at(&mut bytes, file.metadata()?.len().saturating_sub(N as u64))?;
+    Ok(bytes)
+}
+
+fn slot_bytes(block_bytes_max: u32) -> u64 {
+    HEADER_BYTES as u64 + u64::from(block_bytes_max)
+}
+
+fn offset(file: SumFile, block_bytes_max: u32, block: u32) -> u64 {
+    u64::from(block / file.stripe.of).saturating_mul(slot_bytes(block_bytes_max))
+}
+
+fn checksum(file: SumFile, block: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    let tags = [file.step.0, file.generation.0, file.rank.0.into(), block.into()];
+    hasher.update(tags.map(u64::to_le_bytes).as_flattened());
+    hasher.update(bytes);
+    hasher.finalize()
+}
