@@ -608,3 +608,20 @@ fn a_lone_group_that_is_cut_off_is_named_and_a_stop_saves_its_state_in_the_store
         assert_stops_saved(&mut world, secs(300), Tier::Store);
     }
 }
+
+/// A host that is still starting dies of the signal, so the job may be ending all the same.
+#[test]
+fn the_only_host_that_outlives_the_signals_saves_to_the_store() {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 1) };
+    (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (1, 0);
+    shape.spec.store = Some("store".into());
+    let mut world = at_step_3(shape);
+    let [first, second] = ["g0r0", "g1r0"].map(|slot| crate::staging::holder(&world, slot));
+    world.inflict(
+        Fault::Crash { node: second, disk: Disk::Kept, loses_power: true },
+        crate::staging::FOR_GOOD,
+    );
+    world.inflict(Fault::Terminate(first), crate::staging::FOR_GOOD);
+    let newest = |it: &World| it.run_state().unwrap().catalog().newest_in(Tier::Store);
+    assert!(world.run_until(secs(60), |it| newest(it) >= Some(Step(3))).unwrap());
+}

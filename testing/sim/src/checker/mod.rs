@@ -170,9 +170,12 @@ impl World {
             Change::RollbackOrdered => self.checker.rollbacks.is_ordered = true,
             Change::Catalog(CatalogChange::Complete { step, ref shards }) => {
                 self.check_holders(by, log_id, shards);
-                let is_stopping = self
-                    .run_state_of(by)
-                    .is_none_or(|it| matches!(it.phase(), Phase::Stopping | Phase::Ended(_)));
+                let is_stopping = self.run_state_of(by).is_none_or(|it| {
+                    let life = |&host| it.assignments().host(host).peer.incarnation.0;
+                    let mut lives = shards.iter().flat_map(|shard| &shard.holders).map(life);
+                    matches!(it.phase(), Phase::Stopping | Phase::Ended(_))
+                        || lives.all(|life| self.checker.terminated.contains(&life))
+                });
                 self.check_checkpoint(log_id, step, shards, is_stopping);
             }
             Change::Catalog(CatalogChange::Durable { step }) => self.check_durable(step),

@@ -113,7 +113,9 @@ impl Storage {
             save_early: run_state.step_to_save_early(),
             groups_max: run_state.groups_max(),
             paused: view.is_paused(),
-            stopping: run_state.phase() == Phase::Stopping,
+            // If every live host has had a SIGTERM, this may be the last save although no stop follows.
+            stopping: run_state.phase() == Phase::Stopping
+                || view.is_job_ending() && !view.is_asked_to_stop(),
             step_time: view.timing().step.get(),
             hosts: &hosts,
             digests: &|step| run_state.steps().digests(step),
