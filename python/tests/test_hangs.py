@@ -3,15 +3,17 @@
 import subprocess
 import time
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
 import torch
 
+import spareline
 from cluster import PATIENCE_S, Cluster
 from spareline.training.signs_of_life import watching
 from spareline.training.slow_work import SlowWork
+from test_trainer_records import stub  # noqa: F401
 
 SCRIPT = Path(__file__).with_name("hangs_script.py")
 FOREVER = 1_000_000
@@ -168,3 +170,18 @@ def test_slow_work(tmp_path: Path, work: Callable[[Path], object], is_at_work: b
 
     Calls()(watch)
     assert bool(signs) == is_at_work
+
+
+def test_a_pass_that_was_called_off_is_not_begun(stub, monkeypatch):  # noqa: F811
+    """The task has waited while its process was left behind."""
+    is_off, passes = iter([True]), []
+    monkeypatch.setattr("stub_host._Host.cancelled", lambda _: next(is_off, False), raising=False)
+    model = torch.nn.Linear(2, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
+    with suppress(AttributeError):  # The stub expects a gradient from each task.
+        for batch in run.batches(lambda _: torch.ones(2), steps=1):
+            passes += [] if run.is_warmup_pass else [batch]
+            model(batch).sum().backward()
+            run.step()
+    assert passes == []
+    assert next(is_off, None) is None

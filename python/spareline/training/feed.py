@@ -123,7 +123,11 @@ class Feed:
         return Pass(batch, self.warmup_id)
 
     def pass_for(self, task: Task.Compute) -> Pass | None:
-        """`None` if loading has failed, and no other rank waits for the pass."""
+        """`None` if it was called off, or if loading has failed and no other rank waits for it."""
+        if self._link.host.cancelled():
+            # Most passes cannot be interrupted, so the host would be blamed a second time.
+            self.failure = Done.Failed()
+            return None
         batch_id, group = self._batch_of(task.group, task.batch, task.dealt), task.members.group
         if task.group == group:
             self._own = task.step, batch_id
