@@ -42,9 +42,9 @@ timeouts! {
     heartbeat_min, "heartbeat_min_s" = 700;
     /// The leader never raises the heartbeat timeout beyond this.
     heartbeat_max, "heartbeat_max_s" = 6_000;
-    /// The shorter heartbeat timeout for a participant once its step is about to end. It is raised
-    /// as soon as two groups have had long gaps between their heartbeats.
-    blocking_min, "blocking_min_s" = 350;
+    /// The shorter heartbeat timeout for a participant once its gradient is due. It is raised to
+    /// what a wrong eviction costs, and as soon as two groups have had long gaps between heartbeats.
+    blocking_min, "blocking_min_s" = 200;
 
     /// A host may always take this much longer over a phase of a step than its peers did.
     late_min, "late_min_s" = 100;
@@ -147,8 +147,9 @@ impl Timeouts {
     pub const RESTORE_WAIT: Duration = Duration::from_secs(1);
     /// A new host is refused if another host of its name still sends heartbeats after this long.
     pub const DUPLICATE_NAME: Duration = Duration::from_secs(8);
-    /// How long a host that has had a SIGTERM is kept for the sake of its disk. Schedulers usually
-    /// kill it after 30 s.
+    /// How long after a SIGTERM schedulers usually kill a host.
+    pub const SIGTERM_NOTICE: Duration = Duration::from_secs(30);
+    /// For how much of that the host is kept for the sake of its disk.
     pub const SIGTERM_WAIT_MAX: Duration = Duration::from_secs(10);
     /// How long a slot is kept for a process that starts over in order to fit it.
     pub const RESTART_WAIT_MAX: Duration = Duration::from_secs(60);
@@ -206,7 +207,6 @@ impl Timeouts {
             return Err(Refusal::new(cause, "choose more than 0 seconds, and at most 30 days"));
         }
         let ordered = [
-            ("the heartbeat interval", heartbeat_interval, "blocking_min_s", self.blocking_min),
             ("the heartbeat interval", heartbeat_interval, "heartbeat_min_s", self.heartbeat_min),
             ("timeouts.heartbeat_min_s", self.heartbeat_min, "heartbeat_max_s", self.heartbeat_max),
             ("timeouts.late_min_s", self.late_min, "late_max_s", self.late_max),
@@ -247,7 +247,7 @@ mod tests {
         for wrong in [
             Timeouts { stall: Duration::ZERO, ..default },
             Timeouts { stall: Duration::MAX, ..default },
-            Timeouts { blocking_min: interval / 2, ..default },
+            Timeouts { heartbeat_min: interval / 2, ..default },
             Timeouts { heartbeat_min: default.heartbeat_max * 2, ..default },
         ] {
             assert!(wrong.validate(interval).is_err(), "{wrong:?}");

@@ -92,7 +92,11 @@ fn a_bad_batch_is_skipped_and_costs_no_host() {
             world.inflict(Fault::BadBatch(GroupId(1), flaw), Duration::ZERO);
             let changes = commit(&mut world, 5);
             assert_eq!((skips(&changes), blamed(&changes)), (expected.clone(), vec![]));
-            assert!(short_steps(&changes) <= 2, "{changes:#?}");
+            // The group sits out two steps, and returns by a trial, for which no step waits.
+            assert!(short_steps(&changes) <= 3, "{changes:#?}");
+            let is_sample =
+                |it: &_| matches!(it, Change::Reviewed { review: Review::Sample { .. }, .. });
+            assert!(!changes.iter().any(is_sample), "{changes:#?}");
         }
     }
 }
@@ -433,11 +437,12 @@ fn each_new_host_is_sampled_at_once_and_the_next_sample_comes_that_much_later() 
     };
     // Without a fault, a sample would be due about every 50 to 75 steps.
     assert_eq!(samples(&mut world, 10), 0);
-    let after_kills = ["g2r1", "g1r0"].map(|slot| {
-        kill(&mut world, slot);
+    // Any other return is a trial, which is no sample.
+    let after_drains = ["g2r1", "g1r0"].map(|slot| {
+        world.inflict(Fault::Drain(holder(&world, slot)), FOR_GOOD);
         samples(&mut world, 10)
     });
-    assert_eq!(after_kills, [1, 1]);
+    assert_eq!(after_drains, [1, 1]);
     assert_eq!(samples(&mut world, 60), 0);
     assert_eq!(samples(&mut world, 50), 0);
     assert_eq!(samples(&mut world, 70), 1);

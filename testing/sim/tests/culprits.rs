@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
-use spareline_coordinator_core::run_state::Change;
+use spareline_coordinator_core::run_state::{Cause, Change};
 use spareline_protocol::{NeedsGroup, Step};
 use spareline_sim::{Disk, Fault, Node, Shape, World};
 
@@ -293,5 +293,27 @@ fn a_broken_link_is_judged_only_once_both_ends_have_tried_their_other_links() {
                 assert_eq!(slot.unwrap().to_string(), "g1r1", "seed {seed}");
             }
         }
+    }
+}
+
+/// Every update of one host goes wrong, and no spare can replace it.
+#[test]
+fn a_host_whose_updates_differ_is_named_and_seldom_resyncs() {
+    for own_exchange in [false, true] {
+        let shape = Shape { spares_per_domain: 0, own_exchange, ..Shape::plain(4, 1) };
+        let mut world = at_step(shape, 0, 3);
+        let node = holder(&world, "g1r0");
+        for step in 4..300 {
+            world.inflict(Fault::BadUpdate(node, Step(step)), Duration::ZERO);
+        }
+        let limit = Duration::from_secs(400);
+        assert_eq!(world.run_until(limit, |it| it.committed() >= Step(300)), Ok(true));
+        let causes =
+            Vec::from_iter(world.run_state().unwrap().faults().iter().map(|it| it.fault.cause));
+        assert!((3..12).contains(&causes.len()), "{causes:?}");
+        assert!(causes[1..].iter().all(|&it| it == Cause::UpdateDiffers), "{causes:?}");
+        assert!(world.counts().resyncs < 12, "{}", world.counts().resyncs);
+        let is_whole = |it: &World| it.run_state().unwrap().contributors().len() == 4;
+        assert_eq!(world.run_until(limit * 2, is_whole), Ok(true));
     }
 }

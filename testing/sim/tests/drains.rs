@@ -377,3 +377,27 @@ fn a_damaged_copy_is_made_again_on_a_leaving_host_if_no_other_is_far_enough() {
     assert_eq!(world.run_state().unwrap().participants().len(), 2);
     assert_eq!(world.crowded_shard(), None);
 }
+
+/// A spare may be ready in time, too late or not at all. The scheduler kills what is left after 30 s.
+#[test]
+fn a_quarter_of_the_groups_leaves_on_30_s_of_notice_and_no_step_is_redone() {
+    let secs = Duration::from_secs;
+    for (spares_per_domain, warm_s, pass_s) in [(2, 1, 1), (2, 90, 1), (2, 90, 12), (0, 1, 4)] {
+        let (warm_time, compute_time) = (secs(warm_s), secs(pass_s));
+        let shape = Shape { spares_per_domain, warm_time, compute_time, ..Shape::plain(8, 2) };
+        let mut world = crate::staging::at_step(shape, 0, 3);
+        let is_whole = |it: &World| it.run_state().unwrap().contributors().len() == 8;
+        assert_eq!(world.run_until(secs(600), is_whole), Ok(true));
+        world.take_changes();
+        let nodes = ["g0r0", "g0r1", "g5r0", "g5r1"].map(|it| crate::staging::holder(&world, it));
+        nodes.iter().for_each(|&node| world.inflict(Fault::Terminate(node), secs(600)));
+        assert_eq!(world.run_for(secs(30)), Ok(()));
+        for node in nodes {
+            world.inflict(Fault::Crash { node, disk: Disk::Empty, loses_power: false }, secs(600));
+        }
+        let step = world.committed();
+        assert_eq!(world.run_until(secs(60), |it| it.committed().0 > step.0 + 2), Ok(true));
+        let fault = world.take_changes().into_iter().find(|it| matches!(it, Change::Fault { .. }));
+        assert!(fault.is_none(), "{spares_per_domain}, {warm_s} s, {pass_s} s: {fault:?}");
+    }
+}

@@ -369,3 +369,56 @@ fn a_rewind_blames_no_host_for_a_long_pass_that_cannot_be_called_off() {
         assert_eq!((failures(&world), causes(&world.take_changes())), (0, expected));
     }
 }
+
+/// The others would send their gradients in vain, and then again.
+#[test]
+fn a_silent_host_is_evicted_when_its_gradient_is_due_and_not_when_the_step_is() {
+    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(4, 1) };
+    shape.link_bytes_per_s = Some(2_000_000);
+    let mut world = at_step(shape, 0, 10);
+    assert_eq!(world.run_for(Duration::from_millis(600)), Ok(()));
+    world.inflict(Fault::Pause(holder(&world, "g1r0")), LIMIT);
+    assert_eq!(world.run_for(Duration::from_millis(400)), Ok(()));
+    assert!(!world.run_state().unwrap().participants().contains(G1));
+}
+
+#[test]
+fn a_hang_after_long_batches_costs_under_30_s() {
+    for batches in [1, 3, 6] {
+        let mut world = four_groups(false);
+        (1..=batches).for_each(|ahead| world.lengthen(GroupId(ahead as u32 % 2), ahead, secs(18)));
+        let next_batch = |it: &World| it.run_state().unwrap().next_batch(G1);
+        let after = next_batch(&world) + batches as u64;
+        assert_eq!(world.run_until(FOR_GOOD, |it| next_batch(it) > after), Ok(true));
+        world.inflict(Fault::Hang { node: holder(&world, "g3r0"), is_deaf: true }, FOR_GOOD);
+        for _ in 0..4 {
+            let step = world.committed();
+            assert_eq!(world.run_until(secs(31), |it| it.committed() > step), Ok(true));
+        }
+    }
+}
+
+#[test]
+fn an_outage_of_the_data_during_a_long_batch_counts_against_no_host() {
+    for has_collectives in [false, true] {
+        for delay_s in 0..7 {
+            let mut world = four_groups(has_collectives);
+            world.lengthen(G1, 1, secs(6));
+            assert_eq!(world.run_for(secs(delay_s)), Ok(()));
+            world.inflict(Fault::DataOutage, secs(20));
+            assert_eq!(world.run_for(LIMIT), Ok(()));
+            let mut hosts = world.run_state().unwrap().assignments().hosts();
+            assert!(hosts.all(|(_, it)| it.failure_count == 0), "{has_collectives}, {delay_s} s");
+        }
+    }
+}
+
+#[test]
+fn a_run_that_has_had_a_long_batch_waits_for_the_next() {
+    let mut world = four_groups(false);
+    for nth in 0..6 {
+        world.lengthen(GroupId(nth % 4), 1 + 15 * nth as usize, secs(3 + u64::from(nth % 2)));
+    }
+    assert_eq!(world.run_for(LIMIT * 2), Ok(()));
+    assert_eq!(world.run_state().unwrap().faults().len(), 1);
+}

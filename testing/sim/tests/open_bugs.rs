@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
-use spareline_coordinator_core::run_state::{Change, Tier};
-use spareline_protocol::{Command, GroupId, Step, StoredSumsMode};
+use spareline_coordinator_core::run_state::Change;
+use spareline_protocol::{GroupId, Step};
 use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Shape, World};
 
 fn crash(node: Node, disk: Disk) -> Fault {
@@ -57,16 +57,6 @@ fn a_dead_nic_is_told_from_its_only_peer_without_a_witness() {
     }
 }
 
-/// The step has gone on without the doubtful group, and its own batch is checked when it is back.
-#[test]
-#[should_panic(expected = "checks-a1")]
-fn the_return_of_a_group_that_owes_a_check_costs_under_30_s_with_passes_of_35_s() {
-    let mut world = at_step(Shape { compute_time: secs(35), ..Shape::plain(4, 1) }, 0, 3);
-    world.inflict(Fault::Nan(holder(&world, "g1r0")), secs(40));
-    assert!(is_in_time(&mut world, secs(36)));
-    assert!((0..5).all(|_| is_in_time(&mut world, secs(36))), "checks-a1");
-}
-
 /// The group on trial must show a sound gradient of its own, and only then check the outlier.
 #[test]
 #[should_panic(expected = "checks-a1")]
@@ -92,16 +82,6 @@ fn a_dead_path_costs_under_30_s_among_48_groups_that_are_slow_to_connect() {
     world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
     // The next communicator takes 2 s to start too, which this simulation leaves out.
     assert!(commits_within(&mut world, secs(30 - 2)), "known-41");
-}
-
-/// The check begins only when the first sum is on the disk, and the second is waited for too.
-#[test]
-#[should_panic(expected = "checks-a1")]
-fn a_sample_costs_under_30_s_on_slow_disks() {
-    let mut shape = Shape { compute_time: secs(17), sum_sync_time: secs(16), ..Shape::plain(2, 1) };
-    (shape.spec.checks.sample_share, shape.spec.stored_sums) = (0.3, StoredSumsMode::Sync);
-    let mut world = at_step(shape, 0, 1);
-    assert!((0..6).all(|_| is_in_time(&mut world, secs(34))), "checks-a1");
 }
 
 /// The cut comes too late for any ping to show it before the sound group is evicted.
@@ -147,37 +127,4 @@ fn a_return_over_a_slow_link_costs_under_30_s() {
     world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), FOR_GOOD);
     assert!((0..20).all(|_| is_in_time(&mut world, secs(21))), "seeds-f2");
     assert_eq!(world.run_state().unwrap().participants().len(), 2);
-}
-
-/// The exchange makes the steps so long that the replacement's first is a trial.
-#[test]
-#[should_panic(expected = "reader-e4")]
-fn a_drain_on_a_narrow_link_keeps_no_group_out_of_a_step() {
-    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(3, 1) };
-    (shape.link_bytes_per_s, shape.compute_time) = (Some(125_000), secs(2));
-    (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 0.0);
-    let mut world = at_step(shape, 0, 3);
-    let drained = holder(&world, "g1r0");
-    world.command(Command::Drain { host: world.name(drained).into() });
-    for _ in 0..7 {
-        train(&mut world, 1);
-        let summed = world.run_state().unwrap().steps().groups(world.committed()).unwrap();
-        assert!(summed.len() == 3, "reader-e4");
-    }
-    assert_ne!(holder(&world, "g1r0"), drained);
-}
-
-/// A host that is still starting dies of the signal, so the job may be ending all the same.
-#[test]
-#[should_panic(expected = "stops-g1")]
-fn the_only_host_that_outlives_the_signals_saves_to_the_store() {
-    let mut shape = without_spares(2, 1);
-    (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (1, 0);
-    shape.spec.store = Some("store".into());
-    let mut world = at_step(shape, 0, 3);
-    let [first, second] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
-    world.inflict(crash(second, Disk::Kept), FOR_GOOD);
-    world.inflict(Fault::Terminate(first), FOR_GOOD);
-    let newest = |it: &World| it.run_state().unwrap().catalog().newest_in(Tier::Store);
-    assert!(world.run_until(secs(60), |it| newest(it) >= Some(Step(3))).unwrap(), "stops-g1");
 }

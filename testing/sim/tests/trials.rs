@@ -1,10 +1,10 @@
-//! A group that returns to long steps is compared with an older one, and no step waits for that.
+//! A group that returns is compared with an older one, and no step waits for that.
 
 use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{Ending, GroupId};
+use spareline_protocol::{Command, Ending, GroupId, StoredSumsMode};
 use spareline_sim::{Disk, Fault, Flaw, Node, Shape, World};
 
 const fn secs(seconds: u64) -> Duration {
@@ -223,4 +223,74 @@ fn a_second_fault_during_a_trial_keeps_no_group_out() {
             assert_eq!((last, caught), (Some(3), 0), "fault {nth}, {min_groups}, {delay_s} s");
         }
     }
+}
+
+fn groups_in_last_step(world: &World) -> usize {
+    world.run_state().unwrap().steps().groups(world.committed()).unwrap().len()
+}
+
+#[test]
+fn no_step_of_a_second_waits_for_a_group_that_returns() {
+    for (groups, ranks, own_exchange) in [(2, 1, false), (3, 2, true), (8, 1, true)] {
+        let shape = Shape { compute_time: secs(1), own_exchange, ..shape(groups, ranks, 1) };
+        let mut world = at_step(shape, 0, 5);
+        world.inflict(crash(holder(&world, "g1r0")), FOR_GOOD);
+        for _ in 0..10 {
+            let (before, limit) = (world.committed(), Duration::from_millis(1500));
+            assert_eq!(world.run_until(limit, |it| it.committed() > before), Ok(true), "{groups}");
+        }
+        assert_eq!(groups_in_last_step(&world), groups as usize);
+    }
+}
+
+/// The step has gone on without the doubtful group, and its own batch is checked when it is back.
+#[test]
+fn the_return_of_a_group_that_owes_a_check_costs_under_30_s_with_passes_of_35_s() {
+    for lasting in [secs(40), FOR_GOOD] {
+        let mut world = at_step(Shape { compute_time: secs(35), ..Shape::plain(4, 1) }, 0, 3);
+        world.inflict(Fault::Nan(holder(&world, "g1r0")), lasting);
+        assert!((0..8).all(|_| is_in_time(&mut world, secs(36))));
+        let caught = world.run_state().unwrap().reviews().counts.caught;
+        assert_eq!((groups_in_last_step(&world), caught), (4, u64::from(lasting == FOR_GOOD)));
+    }
+}
+
+/// The machine that is wrong may be the new one or the older. The checker allows no wrong step.
+#[test]
+fn a_failed_trial_costs_under_30_s_with_passes_of_35_s() {
+    let faults: [fn(Node) -> Fault; _] = [|it| Fault::Scale(it, 1), Fault::Nan, Fault::Miscompute];
+    for (slot, fault) in ["g1r0", "g7r0"].into_iter().flat_map(|it| faults.map(|f| (it, f))) {
+        let mut world = on_trial(shape(8, 1, 2));
+        let node = holder(&world, slot);
+        world.inflict(fault(node), FOR_GOOD);
+        assert!((0..8).all(|_| is_in_time(&mut world, secs(36))), "{slot} {:?}", fault(node));
+        assert_ne!(holder(&world, slot), node);
+        let caught = world.run_state().unwrap().reviews().counts.caught;
+        assert_eq!((groups_in_last_step(&world), caught), (8, 1));
+    }
+}
+
+/// The check must begin before the first sum is on the disk, since the second is waited for too.
+#[test]
+fn a_sample_costs_under_30_s_on_slow_disks() {
+    let mut shape = Shape { compute_time: secs(17), sum_sync_time: secs(16), ..Shape::plain(2, 1) };
+    (shape.spec.checks.sample_share, shape.spec.stored_sums) = (0.3, StoredSumsMode::Sync);
+    let mut world = at_step(shape, 0, 1);
+    assert!((0..6).all(|_| is_in_time(&mut world, secs(34))));
+}
+
+#[test]
+fn a_drain_on_a_narrow_link_keeps_no_group_out_of_a_step() {
+    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(3, 1) };
+    (shape.link_bytes_per_s, shape.compute_time) = (Some(125_000), secs(2));
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (1, 0.0);
+    let mut world = at_step(shape, 0, 3);
+    let drained = holder(&world, "g1r0");
+    world.command(Command::Drain { host: world.name(drained).into() });
+    for _ in 0..7 {
+        assert!(is_in_time(&mut world, FOR_GOOD));
+        let summed = world.run_state().unwrap().steps().groups(world.committed()).unwrap();
+        assert_eq!(summed.len(), 3);
+    }
+    assert_ne!(holder(&world, "g1r0"), drained);
 }

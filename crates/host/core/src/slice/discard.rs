@@ -58,10 +58,10 @@ impl Discard {
     pub fn trouble(self) -> Option<TroubleKind> {
         match self {
             Self::TrainerFailed => Some(TroubleKind::Failed),
-            Self::CorruptAfterCompute
-            | Self::CorruptBeforeUpdate
-            | Self::CorruptWhilePaused
-            | Self::CorruptByLog => Some(TroubleKind::Corrupt),
+            Self::CorruptAfterCompute | Self::CorruptBeforeUpdate | Self::CorruptWhilePaused => {
+                Some(TroubleKind::Corrupt)
+            }
+            Self::CorruptByLog => Some(TroubleKind::OffTheLog),
             _ => None,
         }
     }

@@ -15,11 +15,13 @@ use spareline_protocol::{HostPhase, Slot};
 
 use self::{
     detector::{
-        Stragglers, Suspicion, blame_hiccups, detect, is_reduction_stalled, own_passes, standstill,
-        time_in_exchange,
+        Stragglers, Suspicion, blame_hiccups, detect, is_reduction_stalled, long_batch, own_passes,
+        standstill, time_in_exchange,
     },
     inquiry::Inquiry,
-    response::{evict, evict_stragglers, quarantine_steps, reconfigure, respond},
+    response::{
+        evict, evict_stragglers, quarantine_steps, reconfigure, release_before_kill, respond,
+    },
 };
 use super::{View, context::Context, hosts::copies::Copies, notify};
 use crate::run_state::{Change, Entry, Membership};
@@ -46,17 +48,19 @@ impl Faults {
 
     /// Records how long each group has taken over the step that is about to commit.
     pub fn note_step(&mut self, cx: &mut Context) {
+        long_batch(cx.view()).into_iter().for_each(|it| cx.hosts.timing.note_long_batch(it));
         let (votes, timing) = cx.hosts.votes_and_timing();
         self.stragglers.record(cx.run_state, votes, timing);
     }
 
-    /// Takes the groups that have been slow or late out of the next step.
+    /// Takes the groups that have been slow or late, or are about to be killed, out of the next step.
     pub fn evict_at_commit(
         &self,
         view: View,
         has_faster_spare: impl Fn(Slot) -> bool,
         membership: &mut Membership,
     ) {
+        release_before_kill(view, membership);
         evict_stragglers(view, &self.stragglers, has_faster_spare, membership);
         for fault in blame_hiccups(view, view.votes(), membership) {
             evict(view, membership, fault);
@@ -79,7 +83,8 @@ impl Faults {
                 } else {
                     record.failure_count
                 };
-                cx.hosts.quarantine(now, fault.host, quarantine_steps(fault.cause, failures));
+                let steps = quarantine_steps(fault.cause, failures, run_state.spec().groups);
+                cx.hosts.quarantine(now, fault.host, steps);
                 cx.hosts.timing.hangs.note_fault(run_state, fault);
                 self.inquiry.note_blame(fault.host);
                 notify::discard_if_outvoted(cx, fault.host);

@@ -11,9 +11,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::{GroupSet, Slot, TroubleKind};
+use spareline_protocol::{GroupSet, Slot, Timeouts, TroubleKind};
 
-use super::detector::{Severity, Stragglers, Suspicion};
+use super::detector::{Severity, Stragglers, Suspicion, blocking_silence};
 use crate::{
     leader::{Presence, View},
     placement::Move,
@@ -84,7 +84,9 @@ pub(crate) fn evict_stragglers(
         return;
     }
     let groups = suspects.iter().filter_map(|it| view.group(it.fault.host)).collect();
-    let (kept, assignments) = (view.groups_to_keep(), view.run_state.assignments());
+    // A group that returns with this commit has yet to show that it can work.
+    let returning = membership.participants.without(view.run_state.participants()).len();
+    let (kept, assignments) = (view.groups_to_keep() + returning, view.run_state.assignments());
     let room = membership.participants.len().saturating_sub(kept);
     let worth_it = stragglers.worth_leaving_out(&groups, room);
     for Suspicion { fault, .. } in suspects {
@@ -96,6 +98,21 @@ pub(crate) fn evict_stragglers(
             && (worth_it.contains(slot.group) || can_swap())
         {
             evict(view, membership, fault);
+        }
+    }
+}
+
+/// Takes out the groups whose hosts have had a SIGTERM, and might be killed during the next step or
+/// before their disks are emptied. Their replacements go on preparing without them.
+pub(crate) fn release_before_kill(view: View, membership: &mut Membership) {
+    let needed = view.timing().step.get() * 3 / 2 + Timeouts::SIGTERM_WAIT_MAX;
+    for host in view.signalled().filter(|&it| view.is_leaving(it)) {
+        if let Some(slot) = view.run_state.assignments().host(host).slot()
+            && view.now + needed > view.session(host).staying_at + Timeouts::SIGTERM_NOTICE
+            && membership.moves.iter().all(|to| to.slot != slot)
+            && membership.participants.len() > view.quorum()
+        {
+            membership.participants.remove(slot.group);
         }
     }
 }
@@ -119,8 +136,7 @@ fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
     let participants = view.run_state.participants().len();
     // Hosts do not send their heartbeats at the same moment, so the groups whose timeout is nearly
     // due count too.
-    let nearly_silent =
-        view.timing().blocking_timeout.saturating_sub(view.run_state.spec().heartbeat());
+    let nearly_silent = blocking_silence(view).saturating_sub(view.run_state.spec().heartbeat());
     let is_quiet = |&(_, host): &_| view.silent_for(host) > nearly_silent;
     let quiet = view.working_speakers().filter(is_quiet);
     // The silence of one machine is one fault, however many groups it has hosts in.
@@ -188,12 +204,19 @@ pub(crate) fn replacement_timeout(view: View) -> Duration {
     }
 }
 
-/// For how many steps a host is quarantined after its latest failure.
-pub(crate) fn quarantine_steps(cause: Cause, failures: u32) -> u32 {
+/// For how many steps a host is quarantined after its latest failure, in a run of so many `groups`.
+pub(crate) fn quarantine_steps(cause: Cause, failures: u32, groups: u32) -> u32 {
     let free_failures = u32::from(!cause.may_persist_unseen());
-    // Each return of a host that still computes wrongly costs the whole run a pass.
-    let failures_max = if cause.is_wrong_result() { 13 } else { 5 };
-    failures.min(failures_max).checked_sub(1 + free_failures).map_or(0, |doublings| 1 << doublings)
+    let most = match cause {
+        // Each return of a host that still computes wrongly costs a check or a resync.
+        _ if cause.is_wrong_result() => 4096,
+        Cause::UpdateDiffers => 256,
+        // Its next failure costs every group a part of a step, and its group's absence must not cost more.
+        Cause::Closed | Cause::Silent => (groups / 4).min(8),
+        _ => 16 >> free_failures,
+    };
+    let doublings = failures.checked_sub(1 + free_failures);
+    doublings.map_or(0, |it| most.min(2_u32.saturating_pow(it)))
 }
 
 /// The replacements that are ready to take over participants' slots, in sets that must go together.
@@ -290,10 +313,13 @@ mod tests {
 
     #[test]
     fn each_failure_doubles_the_quarantine() {
-        for (cause, steps) in
-            [(Cause::Closed, [0, 1, 2, 4, 8, 8]), (Cause::Slow, [1, 2, 4, 8, 16, 16])]
-        {
-            assert_eq!([1, 2, 3, 4, 5, 6].map(|failures| quarantine_steps(cause, failures)), steps);
+        for (cause, groups, steps) in [
+            (Cause::Closed, 48, [0, 1, 2, 4, 8, 8]),
+            (Cause::Silent, 5, [0, 1, 1, 1, 1, 1]),
+            (Cause::Hung, 5, [0, 1, 2, 4, 8, 8]),
+            (Cause::Slow, 5, [1, 2, 4, 8, 16, 16]),
+        ] {
+            assert_eq!([1, 2, 3, 4, 5, 6].map(|it| quarantine_steps(cause, it, groups)), steps);
         }
     }
 }

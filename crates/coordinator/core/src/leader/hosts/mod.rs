@@ -5,6 +5,7 @@
 //! knows of no part.
 
 mod announcement;
+mod budget;
 mod built;
 pub(super) mod copies;
 mod exceptions;

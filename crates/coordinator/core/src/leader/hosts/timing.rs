@@ -16,6 +16,9 @@ use crate::run_state::Timings;
 const HEARTBEATS_TO_LEARN: u32 = 30;
 /// Keeps the leader's own heartbeats to a small fraction of a core when it has many connections.
 const HEARTBEAT_GAP_PER_LINK: Duration = Duration::from_micros(75);
+/// About what a wrong eviction costs hosts that must connect anew and check the group that returns.
+const EVICTION_COST: Duration = Duration::from_millis(350);
+const LONG_BATCH_MEMORY_STEPS: u32 = 1_000;
 const SAMPLES_MAX: usize = 9;
 const SAMPLES_TO_RELY_ON: usize = 5;
 
@@ -86,8 +89,10 @@ pub(crate) struct TimingStats {
     pub spread: MovingMedian,
     /// A host that sends no heartbeat for this long counts as silent.
     pub heartbeat_timeout: Duration,
-    /// The shorter heartbeat timeout for a participant once its step is about to end.
+    /// The shorter heartbeat timeout for a participant once its gradient is due.
     pub blocking_timeout: Duration,
+    /// The least that the noise allows that timeout to be, where a wrong eviction costs little.
+    pub least_blocking_timeout: Duration,
     /// When the step in flight was announced, or when a paused run resumed it.
     pub step_began_at: Now,
     /// When the current round of that step began.
@@ -101,6 +106,9 @@ pub(crate) struct TimingStats {
     /// How long each group took over its own batch of that step, noted before the first check.
     pub own_passes: BTreeMap<GroupId, Duration>,
     pub hangs: Hangs,
+    /// The most by which a batch has lately been longer than the others, and for how many more steps
+    /// that counts.
+    long_batch: (Duration, u32),
     grace: Duration,
     heartbeat_interval: Duration,
     began: Now,
@@ -185,11 +193,24 @@ impl TimingStats {
 
     /// Records the step that is about to commit. The first after a pause has no known length.
     pub fn end_step(&mut self, took: Option<Duration>) {
+        self.long_batch.1 = self.long_batch.1.saturating_sub(1);
         let Some(took) = took else { return };
         self.step.push(took);
         if self.round_began_at == self.step_began_at {
             self.undisturbed_step.push(took);
         }
+    }
+
+    /// Records a pass that has taken this much longer than the others, through no fault of its host.
+    pub fn note_long_batch(&mut self, extra: Duration) {
+        let known = self.long_batch().unwrap_or_default();
+        if extra * 2 > known {
+            self.long_batch = (extra.max(known), LONG_BATCH_MEMORY_STEPS);
+        }
+    }
+
+    pub fn long_batch(&self) -> Option<Duration> {
+        (self.long_batch.1 > 0).then_some(self.long_batch.0)
     }
 
     /// Records another round of the same step, whose participants were `before` and are `after`.
@@ -253,12 +274,14 @@ impl TimingStats {
         let (noise, interval) = (self.noise(second_worst), self.heartbeat_interval);
         let heartbeat = (usual * 5 / 2).max(self.heartbeat_gap(link_count) * 4);
         let heartbeat = heartbeat.max(timeouts.heartbeat_min).min(timeouts.heartbeat_max);
-        let blocking = (interval + noise).max(interval * 3).max(timeouts.blocking_min);
+        let least = (interval + noise).max(interval * 2).max(timeouts.blocking_min);
+        let blocking = least.max(interval * 3).max(EVICTION_COST);
         let has_learnt =
             self.inherited_gaps.is_some() || now >= self.began + interval * HEARTBEATS_TO_LEARN;
         self.known_gaps = has_learnt.then_some((usual, second_worst));
         self.heartbeat_timeout = heartbeat;
         self.blocking_timeout = if has_learnt { blocking.min(heartbeat) } else { heartbeat };
+        self.least_blocking_timeout = if has_learnt { least.min(heartbeat) } else { heartbeat };
         self.grace = if has_learnt { noise } else { heartbeat };
     }
 }

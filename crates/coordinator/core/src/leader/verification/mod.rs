@@ -13,7 +13,7 @@ pub(super) mod states;
 
 use std::time::Duration;
 
-use spareline_protocol::{Check, Digest, GroupSet, Now, RestoreId, ScriptError, Step};
+use spareline_protocol::{Check, Digest, GroupSet, Now, RestoreId, ScriptError, Step, Timeouts};
 
 use self::{
     fatal_batches::FatalBatches,
@@ -32,8 +32,6 @@ use crate::run_state::{Baseline, Change, Entry, Fault, Membership, Review, RunSt
 const SAMPLE_COST_GUESS: f64 = 1.5;
 /// A fault during a sampled step must not put off the next sample without end.
 const SAMPLE_COST_MAX: f64 = 200.0;
-/// A step that has been held up for longer is not sampled, or one fault could cost over 30 s.
-const SAMPLE_DELAY_MAX: Duration = Duration::from_secs(10);
 
 pub(super) struct Verification {
     fatal_batches: FatalBatches,
@@ -65,28 +63,29 @@ impl Verification {
         began: Option<Now>,
     ) -> Option<Entry> {
         let figures = Baseline::of_step(results.norm_range(), view.votes().loss());
-        let usual = view.timing().step.get();
-        let has_time = began.is_none_or(|at| view.now < at + usual + SAMPLE_DELAY_MAX);
+        let has_time = began.is_none() || view.budget().is_on_time();
         review::compare_next_passes(view, results, digests)
             .or_else(|| review::skip_spike(view, figures))
             .or_else(|| review::compare_with_log(view))
             .or_else(|| review::sample(view, results, self.sample_cost, has_time))
     }
 
-    /// A round that owes the first check of a new process commits nothing, so its sum need not be on a
-    /// disk. But the next sum would queue behind it, so the check begins only once its pass covers the
-    /// rest of the wait.
+    /// A round that is to be sampled commits nothing, so its sum need not be on a disk. But the next sum
+    /// would queue behind it, so the sample begins only once its pass covers the rest of the wait. One
+    /// that is not owed must leave time for that sum even if the disk hangs.
     pub fn sample_beside_sync(&self, cx: &Context, results: &StepResults) -> Option<Entry> {
         let (view, run_state) = (cx.view(), cx.run_state);
         let is_only_for_disk = !run_state.is_finish_due()
             && view.votes().stop_asked_in().is_none()
             && run_state.transfer().is_none_or(|it| !it.is_due);
-        let pass_end = view.now + review::longest_pass(view);
-        if !is_only_for_disk || cx.storage.sums.awaited_disk(view, pass_end).is_some() {
+        let pass = view.longest_pass();
+        if !is_only_for_disk || cx.storage.sums.awaited_disk(view, view.now + pass).is_some() {
             return None;
         }
         let DigestCheck::Agreed(_) = view.votes().check_digests(run_state)? else { return None };
-        review::sample(view, results, self.sample_cost, false)
+        let sync = view.timeouts().sum_write + Timeouts::FIRST_COPY_WAIT;
+        let has_time = view.budget().affords(pass + view.timing().usual_exchange(pass) + sync);
+        review::sample(view, results, self.sample_cost, has_time)
             .filter(|it| matches!(it, Entry::Review { review: Review::Sample { .. }, .. }))
     }
 

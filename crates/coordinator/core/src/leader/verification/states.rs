@@ -1,12 +1,15 @@
 //! What follows from a vote on the hosts' states.
 
-use spareline_protocol::{Digest, Ending, HostId, Refusal};
+use spareline_protocol::{Digest, Ending, GroupSet, HostId, Refusal};
 
 use super::replays;
 use crate::{
     leader::{
         View,
-        faults::response::{evict, reconfigure},
+        faults::{
+            detector::cause_of_wrong_state,
+            response::{evict, reconfigure},
+        },
         hosts::votes::DigestCheck,
     },
     run_state::{Cause, Entry, Evidence, Fault, Membership},
@@ -31,6 +34,9 @@ pub(crate) fn settle(view: View, vote: DigestCheck) -> Option<Entry> {
 /// Evicts the hosts that have lost a vote. They discard their states once the log has this entry.
 pub(crate) fn outvote(view: View, hosts: Vec<(HostId, Digest)>) -> Entry {
     let (step, mut membership) = (view.run_state.position(), Membership::of(view.run_state));
+    // In a tie, nothing says whose update differs.
+    let losers: GroupSet = hosts.iter().filter_map(|&(host, _)| view.group(host)).collect();
+    let has_majority = losers.len() * 2 < view.run_state.participants().len();
     for (host, digest) in hosts {
         let record = view.run_state.assignments().host(host);
         let is_again =
@@ -45,7 +51,8 @@ pub(crate) fn outvote(view: View, hosts: Vec<(HostId, Digest)>) -> Entry {
             )));
         }
         let evidence = Evidence::Outvoted { step, digest };
-        evict(view, &mut membership, Fault { host, cause: Cause::Corrupt, evidence });
+        let cause = if has_majority { cause_of_wrong_state(view, host) } else { Cause::Corrupt };
+        evict(view, &mut membership, Fault { host, cause, evidence });
     }
     reconfigure(view.run_state, membership)
 }

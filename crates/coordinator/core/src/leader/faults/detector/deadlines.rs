@@ -6,7 +6,7 @@
 use std::{cell::LazyCell, cmp::Reverse, time::Duration};
 
 use spareline_protocol::{
-    Activity, Blocker, GroupId, GroupSet, HostId, HostPhase, NeedsGroup, Passes,
+    Activity, Blocker, GroupId, GroupSet, HostId, HostPhase, NeedsGroup, Passes, TroubleKind,
 };
 
 use super::{
@@ -222,7 +222,8 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
         .flat_map(|it| view.speakers(it))
         .chain(assignments.replacements().values().copied());
     let mut stalled = Vec::new();
-    for host in hosts.filter(|&host| view.is_alive(host)) {
+    let awaits_leader = |host| view.trouble(host) == Some(&TroubleKind::OffTheLog);
+    for host in hosts.filter(|&host| view.is_alive(host) && !awaits_leader(host)) {
         let activity = view.activity(host);
         match activity.phase {
             // The script's own code cannot be cancelled, so it has only its own limit.

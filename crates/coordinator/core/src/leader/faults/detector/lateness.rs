@@ -136,6 +136,23 @@ pub fn own_passes(view: View, votes: &Votes) -> BTreeMap<GroupId, Duration> {
     groups.filter_map(|it| Some((it, time(it)?))).collect()
 }
 
+/// By how much the longest pass of the step that is about to commit has outlasted the others, if its
+/// batch has now been late twice. Its hosts were on time with another in between.
+pub fn long_batch(view: View) -> Option<Duration> {
+    let late = view.run_state.late_batches();
+    let extra = |of| {
+        let (_, took) = view.votes().slowest(of)?;
+        late.passes(of).iter().find_map(|it| match it.fault.evidence {
+            Evidence::Overdue { limit, peers_took, .. } if took > limit => {
+                took.checked_sub(peers_took?)
+            }
+            _ => None,
+        })
+    };
+    let is_timed = |&of: &_| view.run_state.parts_of(of).eq([of]);
+    late.groups().iter().filter(is_timed).filter_map(extra).max()
+}
+
 /// Blames the hosts that were late with a batch which this step has got through in the usual time.
 /// Returns the faults of those that have failed before, and should go.
 pub fn blame_hiccups(view: View, votes: &Votes, membership: &mut Membership) -> Vec<Fault> {

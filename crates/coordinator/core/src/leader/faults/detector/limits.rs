@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Activity, Blocker, Check, GroupId, HostId, HostPhase, Slot};
+use spareline_protocol::{Activity, Blocker, Check, GroupId, HostId, HostPhase, Rank, Slot};
 
 use crate::leader::{View, hosts::timing::median, owed};
 
@@ -16,6 +16,8 @@ pub const PEER_FACTOR: u32 = 3;
 const COLD_START_FACTOR: u32 = 100;
 /// More peers would hardly move a median.
 const PEERS_MAX: usize = 24;
+/// A group that was evicted for a short silence misses up to this many steps.
+const STEPS_ABSENT: u32 = 4;
 const DOUBLINGS_MAX: u32 = 4;
 const REPEAT_SILENCE_MIN: Duration = Duration::from_secs(5);
 
@@ -71,7 +73,7 @@ impl Limit {
             }
             HostPhase::Compute => {
                 // A single peer may have been unusually quick, or its clock may be off.
-                let (timing, before_redo) = (view.timing(), time_before_redo(view));
+                let (timing, before_redo) = (view.timing(), view.time_before_redo());
                 let since_redo = view.heard_at(host).saturating_sub(timing.round_began_at);
                 let is_check = !view.run_state.reviews().checks.is_empty();
                 // Only the usual pass keeps a shortened limit sane, and a leader may not know one.
@@ -88,7 +90,7 @@ impl Limit {
                     && view.group(host).is_some_and(|it| view.has_late_batch(it));
                 let (base, margin) = match is_retried {
                     true if is_timed_whole => (base, margin.max(timeouts.late_max)),
-                    true => (base, margin.max(longest_margin(view))),
+                    true => (base, margin.max(view.wait_left(before_redo))),
                     false => (base.max(view.owners_time(host).unwrap_or_default()), margin),
                 };
                 // A slow update and a slow pass together must also stay within the longest margin.
@@ -154,6 +156,19 @@ pub fn time_for_last_sum(view: View, pass: Option<Duration>) -> Duration {
     pass + view.timing().usual_exchange(pass) * 2
 }
 
+/// How long a silent participant may hold up a step: as long as its eviction would cost if it were
+/// sound. Where hosts exchange over their standing connections, that is only its group's absence.
+pub fn blocking_silence(view: View) -> Duration {
+    let (run_state, timing) = (view.run_state, view.timing());
+    if run_state.settings(Rank(0)).is_some() {
+        return timing.blocking_timeout;
+    }
+    let absence = timing.step.get() * STEPS_ABSENT / run_state.participants().len().max(1) as u32;
+    (run_state.spec().heartbeat() + absence)
+        .max(timing.least_blocking_timeout)
+        .min(timing.blocking_timeout)
+}
+
 /// How far the groups that have a batch have come with the step in flight.
 #[derive(Clone, Copy)]
 pub struct StepProgress {
@@ -182,30 +197,16 @@ pub fn margin(view: View, group: GroupId, progress: StepProgress) -> Duration {
     };
     let short = spread.and_then(|spread| short_margin(view, group, progress, step, spread));
     let margin = short.map_or(long, |short| short.min(long));
+    // An eviction for a long batch saves nothing, since all groups wait for that batch afterwards.
+    let long_batch = timing.long_batch().map(|it| (it * 2).min(timeouts.late_max));
+    let margin = margin.max(long_batch.unwrap_or_default());
     // Hosts that replace each other within one step get longer each time, until one finishes.
     let retries = (timing.admissions + timing.redos).saturating_sub(1);
     let first_step = timeouts.first_step * view.run_state.is_loading().into();
     let margin = doubled(margin, retries).min(timeouts.late_max).max(margin);
-    let left = if time_before_redo(view).is_zero() { Duration::MAX } else { longest_margin(view) };
+    let spent = view.time_before_redo();
+    let left = if spent.is_zero() { Duration::MAX } else { view.wait_left(spent) };
     margin.min(left) + first_step
-}
-
-/// What the step has left of `late_max_s`.
-fn longest_margin(view: View) -> Duration {
-    let late_max = view.timeouts().late_max;
-    late_max.saturating_sub(time_before_redo(view)).max(late_max / 4)
-}
-
-/// A stuck host can hold up the other groups' passes until a redo frees them, and only then does its
-/// own clock start. That time counts against its limit, or one fault could cost over 30 s. So does
-/// the pass before a check.
-fn time_before_redo(view: View) -> Duration {
-    let (timing, reviews) = (view.timing(), view.run_state.reviews());
-    // A retry starts the step over.
-    if reviews.retry > 0 || timing.redos == 0 && reviews.checks.is_empty() {
-        return Duration::ZERO;
-    }
-    timing.round_began_at.saturating_sub(timing.step_began_at)
 }
 
 /// The margin once three quarters of the groups have finished, unless this one has just rejoined.

@@ -13,13 +13,15 @@ mod suspicion;
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 use spareline_protocol::{HostId, TroubleKind};
 
 pub(crate) use self::{
     deadlines::{check_last_copy, is_busy},
     failing_passes::hosts_to_try_elsewhere,
-    lateness::{blame_hiccups, own_passes},
-    limits::time_alone,
+    lateness::{blame_hiccups, long_batch, own_passes},
+    limits::{blocking_silence, time_alone},
     links::{
         cut_off_warning, is_reduction_stalled, standstill, time_in_exchange, witnesses,
         would_leave_cut_off_group,
@@ -32,6 +34,9 @@ use crate::{
     run_state::{Cause, Evidence},
 };
 
+/// No resync takes this many steps, so a host whose updates differ has failed again by then.
+const STEPS_TO_RELAPSE_MAX: u64 = 2_000;
+
 pub(crate) fn detect(view: View, stragglers: &Stragglers) -> Vec<Suspicion> {
     let mut suspicions = Vec::new();
     for group in view.run_state.spec().group_ids() {
@@ -40,7 +45,9 @@ pub(crate) fn detect(view: View, stragglers: &Stragglers) -> Vec<Suspicion> {
         // When a host dies, the collectives of its group break, and hosts that it relayed fall
         // silent. Those hosts are not at fault.
         if found.iter().any(|it| it.fault.cause == Cause::Closed) {
-            found.retain(|it| matches!(it.fault.cause, Cause::Closed | Cause::Corrupt));
+            found.retain(|it| {
+                matches!(it.fault.cause, Cause::Closed | Cause::Corrupt | Cause::UpdateDiffers)
+            });
         }
         suspicions.append(&mut found);
     }
@@ -59,6 +66,13 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
     let fact = match (view.presence(host), view.trouble(host)) {
         (Presence::Closed, _) if participates => Some(Cause::Closed),
         (Presence::Alive, Some(TroubleKind::Corrupt)) => Some(Cause::Corrupt),
+        // The response lets the host resync, so it waits for the end of the host's quarantine.
+        (Presence::Alive, Some(TroubleKind::OffTheLog))
+            if participates || !view.is_quarantined(host) =>
+        {
+            let cause = cause_of_wrong_state(view, host);
+            return Some(Suspicion::new(Severity::Failed, host, cause, Evidence::OffTheLog));
+        }
         (Presence::Alive, Some(TroubleKind::Failed)) if !may_have_lost_a_rank(view, host) => {
             Some(Cause::TrainerFailed)
         }
@@ -71,15 +85,16 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
         return Some(Suspicion::new(Severity::Failed, host, cause, Evidence::Reported));
     }
 
-    // Waiting for a silent participant costs nothing until the step is about to end, so it gets
-    // longer. Evicting it just before then spares the others a second exchange.
-    let is_due =
-        view.now + view.run_state.spec().heartbeat() >= timing.step_began_at + timing.step.get();
+    // Waiting for a silent participant costs nothing until its gradient is due, so it gets longer.
+    // Evicting it just before then spares the others a second exchange.
+    let pass = Some(timing.slowest.get()).filter(|it| !it.is_zero()).unwrap_or(Duration::MAX);
+    let due_at = timing.step_began_at + pass.min(timing.step.get());
+    let is_due = view.now + view.run_state.spec().heartbeat() >= due_at;
     let limits = match (is_due, view.presence(host)) {
         (false, _) => [view.heartbeat_timeout * 2; 2],
         // The host may still be on its way from the previous leader.
         (true, Presence::Awaited) => [view.heartbeat_timeout; 2],
-        (true, _) => [view.heartbeat_timeout, timing.blocking_timeout],
+        (true, _) => [view.heartbeat_timeout, blocking_silence(view)],
     };
     let observed = view.silent_for(host);
     for (severity, limit) in [Severity::Failed, Severity::Blocking].into_iter().zip(limits) {
@@ -101,6 +116,18 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
     let observed = session.heard_at.saturating_sub(session.hearing_at);
     (session.report.deaf && view.is_alive(host) && observed > limit)
         .then(|| Suspicion::new(severity, host, Cause::Deaf, Evidence::Deaf { observed, limit }))
+}
+
+/// One update that goes wrong may be a flipped bit. If that was the host's last fault too, at an
+/// earlier step, it computes differently.
+pub(crate) fn cause_of_wrong_state(view: View, host: HostId) -> Cause {
+    let last = view.run_state.faults().iter().rev().find(|it| it.fault.host == host);
+    let is_again = last.is_some_and(|it| {
+        matches!(it.fault.evidence, Evidence::OffTheLog | Evidence::Outvoted { .. })
+            && (it.fault.cause == Cause::UpdateDiffers
+                || (1..STEPS_TO_RELAPSE_MAX).contains(&(view.run_state.committed().0 - it.after.0)))
+    });
+    if is_again { Cause::UpdateDiffers } else { Cause::Corrupt }
 }
 
 /// Whether the host's trainer may have failed only because another rank of its group is gone.

@@ -128,8 +128,9 @@ impl Stragglers {
         let assignments = view.run_state.assignments();
         let is_current =
             |it: &&Streak| it.group_version == assignments.group_version(it.slowest.group);
-        let streaks =
-            self.streaks.values().filter(is_current).filter(|it| it.steps >= SLOW_STEPS_MIN);
+        // Where batches can be long, some group has five such in a row now and then.
+        let least = SLOW_STEPS_MIN << u32::from(view.timing().long_batch().is_some());
+        let streaks = self.streaks.values().filter(is_current).filter(|it| it.steps >= least);
         let suspect = |streak: &Streak| {
             let host =
                 assignments.holder(streak.slowest).filter(|&host| view.participates(host))?;

@@ -40,7 +40,7 @@ pub(crate) use self::{
         is_in_extra_step, log_next_passes,
     },
     results::StepResults,
-    sampling::{has_new_beside_old, longest_pass},
+    sampling::has_new_beside_old,
     trial::{passed, trials, trials_after_pause},
 };
 use self::{
@@ -48,7 +48,7 @@ use self::{
     dispute::DISPUTES_LOGGED_MAX,
     repeats::Repeats,
     results::Batch,
-    sampling::{LATENESS_MAX, is_new},
+    sampling::is_new,
     verdict::{Verdict, is_on_probation},
 };
 use crate::{
@@ -118,7 +118,7 @@ pub(crate) fn check_early(view: View) -> Option<Entry> {
         // A check would come before a stand-in's pass on some ranks, and after it on others.
         || !view.run_state.stand_ins().is_empty()
         || !view.working_speakers().all(is_quiet)
-        || longest_pass(view) >= LATENESS_MAX
+        || !view.budget().unspent().affords_passes(view.longest_pass())
     {
         return None;
     }
@@ -140,6 +140,12 @@ impl<'a> Verdicts<'a> {
         let batches = batches.map(|(batch, verdict)| match verdict {
             // Another machine that cannot load it either says nothing against the batch.
             Verdict::BadBatch(_) | Verdict::Unproven { .. } if is_source_down(view, batch) => {
+                (batch, Verdict::Unusable)
+            }
+            // The data may have come back since the host tried.
+            Verdict::BadMachine(_)
+                if view.run_state.reviews().awaits_data && is_source_down(view, batch) =>
+            {
                 (batch, Verdict::Unusable)
             }
             _ => (batch, verdict),
@@ -199,7 +205,7 @@ impl<'a> Verdicts<'a> {
             if matches!(verdict, Verdict::Doubtful { .. } | Verdict::Unproven { .. }) {
                 let has_turn = batch.results.len() > 1
                     || view.run_state.reviews().back_offs > 0
-                    || is_on_time(view);
+                    || view.is_on_time();
                 if has_turn && is_on_probation(view, batch.own().by) {
                     return None;
                 }
@@ -218,7 +224,7 @@ impl<'a> Verdicts<'a> {
             && kept.contains(&membership.participants.len())
             && keeps_a_checker(view, &membership.participants)
             && !view.run_state.are_batches_fixed();
-        (is_possible && !has_time_for_a_pass(view) && !self.must_retry()).then(|| {
+        (is_possible && !view.affords_another_pass() && !self.must_retry()).then(|| {
             let generation = view.run_state.generation();
             Entry::Review { generation, review: self.summary(), membership }
         })
@@ -380,22 +386,6 @@ fn skip_overflow(view: View) -> Option<Entry> {
         .then(|| skip_step(view, SkipReason::Overflow))
 }
 
-/// Whether the step would still be less than 30 s late after one more pass.
-fn has_time_for_a_pass(view: View) -> bool {
-    let (pass, late_max) = (longest_pass(view), view.timeouts().late_max);
-    is_on_time(view) && pass < LATENESS_MAX || lateness(view) + pass < late_max + late_max / 4
-}
-
-/// Such a step makes the checks that are owed, however long they take. No later one would be quicker.
-fn is_on_time(view: View) -> bool {
-    lateness(view) < view.timeouts().late_max / 4
-}
-
-fn lateness(view: View) -> Duration {
-    let timing = view.timing();
-    view.now.saturating_sub(timing.step_began_at + timing.step.get().max(longest_pass(view)))
-}
-
 fn is_replay(view: View) -> bool {
     view.run_state.position() < view.run_state.committed()
 }
@@ -407,7 +397,8 @@ fn retry(view: View, verdicts: &Verdicts) -> Need {
     let back_offs = view.run_state.reviews().back_offs;
     let failing = step.batches.iter().filter(|batch| !step.limits.is_plausible(batch.own()));
     let skips: Vec<_> = failing.map(|it| (it.part.group, SkipReason::KeptFailing)).collect();
-    let awaits_data = step.batches.iter().any(|it| is_source_down(view, it));
+    let is_unloaded = |batch: &Batch| batch.results.iter().all(|it| it.norm().is_none());
+    let awaits_data = step.batches.iter().any(|it| is_source_down(view, it) && is_unloaded(it));
     let is_timed = !awaits_data && !view.run_state.reviews().awaits_data;
     let waited: Duration = (0..back_offs).take_while(|_| is_timed).map(back_off).sum();
     if let Some(why) = verdicts.unsettled(waited).filter(|_| back_offs > 1) {
@@ -565,8 +556,8 @@ pub(crate) fn sample(view: View, step: &StepResults, cost: f64, has_time: bool) 
     membership.participants = participants.without(&new);
     let may_wait = (view.quorum()..participants.len()).contains(&membership.participants.len())
         && !view.run_state.are_batches_fixed()
-        && !is_on_time(view);
-    Some(if may_wait && !has_time_for_a_pass(view) {
+        && !view.is_on_time();
+    Some(if may_wait && !view.affords_another_pass() {
         let (generation, review) =
             (view.run_state.generation(), Verdicts::of(view, step).summary());
         Entry::Review { generation, review, membership }

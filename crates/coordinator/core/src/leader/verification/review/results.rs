@@ -140,6 +140,7 @@ impl StepResults {
             }
         }
         let (limits, is_split) = limits(view, &batches);
+        add_witnesses(view, limits, &mut batches);
         let groups = |has: &dyn Fn(&GroupResult) -> bool| {
             GroupSet::from_iter(batches.iter().map(Batch::own).filter(|it| has(it)).map(|it| it.by))
         };
@@ -181,6 +182,22 @@ impl StepResults {
     pub fn norm_range(&self) -> Option<(f64, f64)> {
         let norms = self.batches.iter().filter_map(|batch| batch.own().norm());
         norms.clone().reduce(f64::min).zip(norms.reduce(f64::max))
+    }
+}
+
+/// Adds what groups on trial have made of the batches of groups on probation. Only an ordinary result
+/// counts, because such a group has no gradient of its own to show that it is sound.
+fn add_witnesses(view: View, limits: Limits, batches: &mut [Batch]) {
+    for by in view.run_state.reviews().on_trial.iter() {
+        let passes = view.members(by).next().and_then(|host| view.passes(host));
+        for &(of, _) in passes.iter().flat_map(|it| &it.checks) {
+            if let Some(batch) = batches.iter_mut().find(|it| it.part.group == of)
+                && view.run_state.assignments().is_on_probation(batch.own().by)
+            {
+                let result = checked(view, Check { of, by });
+                batch.results.extend(result.filter(|it| limits.is_plausible(it)));
+            }
+        }
     }
 }
 

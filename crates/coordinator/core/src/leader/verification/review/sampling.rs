@@ -8,9 +8,7 @@
 //!
 //! Other samples take `sample_share` of the run's time, and come that much later after such a one.
 
-use std::time::Duration;
-
-use spareline_protocol::{Check, GroupId, HostPhase, Rank};
+use spareline_protocol::{Check, GroupId, Rank};
 
 use super::results::checked;
 use crate::{
@@ -20,15 +18,6 @@ use crate::{
 
 /// Early samples put the next one off by at most this many intervals.
 const DEBT_INTERVALS_MAX: u64 = 4;
-/// Checks may make a step this late. The rest of the 30 s is for the exchange.
-pub(super) const LATENESS_MAX: Duration = Duration::from_secs(25);
-
-pub fn longest_pass(view: View) -> Duration {
-    let passes = view
-        .working_speakers()
-        .filter_map(|(_, it)| view.activity(it).times.get(HostPhase::Compute));
-    passes.max().unwrap_or_default()
-}
 
 /// The sample that this step should have, if any. A sampled step takes `cost` steps longer than others.
 pub fn sample(view: View, cost: f64, has_time: bool) -> Option<Review> {
@@ -63,7 +52,7 @@ pub fn samples_every_step(run_state: &RunState) -> bool {
 fn in_threes(view: View) -> Option<Vec<Check>> {
     let mut groups = Vec::from_iter(view.run_state.participants().iter());
     let new = Vec::from_iter((0..groups.len()).filter(|&it| is_new(view, groups[it])));
-    let is_needed = longest_pass(view) * 2 >= LATENESS_MAX
+    let is_needed = !view.budget().unspent().affords_passes(view.longest_pass() * 2)
         && groups.len() > view.quorum()
         && !samples_every_step(view.run_state);
     if !is_needed || groups.len() < 3 || new.len() > 1 {

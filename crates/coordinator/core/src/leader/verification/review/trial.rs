@@ -1,18 +1,19 @@
-//! Compares a group that returns to long steps with an older one, at no cost in time.
+//! Compares groups beside the passes of a step, so that no step waits for a second one.
 //!
-//! A check after the group's own pass would make every group wait for a second one. So its first step
-//! is a *trial*: it has no batch in the sum, and computes that of an older group while that one does.
-//! If they agree, it is no longer new, and has its own batch in the next step.
+//! A group on *trial* has no batch in the sum, and computes another group's while that one does.
 //!
-//! A trial settles nothing else. If they differ, the group computes its own batch after all, and
-//! the step is reviewed like any other, with the trial's result among its checks.
+//! - A group that returns computes the batch of an older one. If they agree, it is no longer new, and
+//!   has its own batch in the next step. If they differ, it computes its own batch after all, and the
+//!   step is reviewed like any other. A step that cannot afford that goes on without those in doubt.
+//! - A group on probation needs its own batch checked, since that may be the bad one. So older groups
+//!   compute it, and their ordinary results count as checks.
 
 use spareline_protocol::{Check, GroupId, GroupSet};
 
 use super::{
     opinions::opinion,
     results::{Batch, StepResults, checked},
-    sampling::{is_new, is_script, longest_pass, samples_every_step},
+    sampling::{is_new, is_script, samples_every_step},
     verdict::is_on_probation,
 };
 use crate::{
@@ -20,37 +21,79 @@ use crate::{
     run_state::{Entry, Membership, Review},
 };
 
+/// A planned swap costs no batch in a run of up to this many groups, but a check.
+const GROUPS_TO_KEEP_BATCH_MAX: usize = 4;
+
 /// The trials of the step after the one that commits with this membership.
 ///
-/// In a short step a second pass costs less than a group that sits out. There, only the groups that
-/// `may_die` of their own batches get one, since they would not live to be compared. That includes
-/// those whose batches have been late: another batch shows whether their hosts are slow.
+/// If that step needs a second pass anyway, only the groups that `may_die` of their own batches get
+/// one, since they would not live to be compared. That includes those whose batches have been late:
+/// another batch shows whether their hosts are slow.
 pub fn trials(view: View, step: &StepResults, next: &Membership, may_die: &GroupSet) -> Vec<Check> {
     let run_state = view.run_state;
-    // This visits every participant, which an ordinary commit must not.
-    let is_long =
-        || view.timing().step.get().max(longest_pass(view)) >= view.timeouts().late_max / 2;
     let has_batch = run_state.contributors();
     let will_be_new = |&group: &GroupId| {
         next.moves.iter().any(|to| to.slot.group == group)
             || !run_state.participants().contains(group)
-            || !has_batch.contains(group) && is_new(view, group)
+            || !has_batch.contains(group) && !next.tried.contains(group) && is_new(view, group)
     };
     let (mut new, old): (Vec<_>, Vec<_>) = next.participants.iter().partition(will_be_new);
+    // What follows visits every participant, which an ordinary commit must not.
+    if new.is_empty() && step.batches.iter().all(|it| it.results.len() == 1) {
+        return Vec::new();
+    }
     // A trial is repeated only if it had nothing to be compared with, so no group is kept out for ever.
     let has_had_trial = |&by: &GroupId| {
         run_state.reviews().on_trial.contains(by) && counterpart(view, step, by).is_some()
     };
-    let saves_a_pass = !new.is_empty()
-        && is_long()
-        && !samples_every_step(run_state)
-        && old.len() >= view.quorum()
-        && !new.iter().any(has_had_trial)
-        && !next.participants.iter().any(|it| is_on_probation(view, it));
+    if !(samples_every_step(run_state) || new.iter().any(has_had_trial) || keeps_batch(view, next))
+        && let Some(trials) = in_place_of_checks(view, &new, &old, may_die)
+    {
+        return trials;
+    }
     // The check of another new group would end that trial, so it gets one too.
     let is_needed = new.iter().any(|it| may_die.contains(*it) && !has_had_trial(it));
-    new.retain(|it| saves_a_pass || is_needed && !has_had_trial(it));
+    new.retain(|it| is_needed && !has_had_trial(it));
     pair(view, new, old, may_die)
+}
+
+/// Whether a leaving host hands over in a run so small that a step would miss its group's batch.
+fn keeps_batch(view: View, next: &Membership) -> bool {
+    let holders = next.moves.iter().filter_map(|to| view.run_state.assignments().holder(to.slot));
+    next.participants.len() <= GROUPS_TO_KEEP_BATCH_MAX
+        && holders.into_iter().any(|it| view.is_leaving(it))
+        && view.budget().unspent().affords_passes(view.timing().step.get())
+}
+
+/// The trials that make every check which the next step owes, if it has enough older groups for that.
+fn in_place_of_checks(
+    view: View,
+    new: &[GroupId],
+    old: &[GroupId],
+    may_die: &GroupSet,
+) -> Option<Vec<Check>> {
+    let by_trust = |groups: &[GroupId]| -> (Vec<_>, Vec<_>) {
+        groups.iter().copied().partition(|&it| is_on_probation(view, it))
+    };
+    let ((mut suspects, new), (old_suspects, mut old)) = (by_trust(new), by_trust(old));
+    suspects.extend(old_suspects);
+    let spare = (old.len() + suspects.len()).checked_sub(view.quorum())?;
+    let mut checks = Vec::new();
+    if !suspects.is_empty() {
+        old.retain(|&it| !may_die.contains(it));
+        // Two older groups keep their batches, and so can check each other and give a further opinion.
+        // If a step has no time for that, two witnesses make a majority at once.
+        let wanted = 2 - usize::from(view.budget().unspent().affords_passes(view.longest_pass()));
+        let each = wanted.min(spare.min(old.len().saturating_sub(2)) / suspects.len());
+        let is_at_risk = suspects.iter().any(|&it| may_die.contains(it));
+        if each == 0 || is_at_risk || view.run_state.are_batches_fixed() {
+            return None;
+        }
+        let witnesses = old.drain(old.len() - each * suspects.len()..);
+        checks.extend(witnesses.zip(suspects.iter().cycle()).map(|(by, &of)| Check { of, by }));
+    }
+    checks.extend(pair(view, new, old, may_die));
+    Some(checks)
 }
 
 /// The trials with which a paused run goes on.
@@ -80,7 +123,9 @@ fn counterpart<'a>(view: View, step: &'a StepResults, by: GroupId) -> Option<&'a
 /// The groups on trial that have a result to compare, each with the batch and whether they agree.
 fn outcomes(view: View, step: &StepResults) -> impl Iterator<Item = (Check, bool)> {
     view.run_state.reviews().on_trial.iter().filter_map(move |by| {
-        let batch = counterpart(view, step, by)?;
+        // The review itself judges what a witness has got.
+        let is_no_witness = |batch: &&Batch| batch.results.iter().all(|it| it.by != by);
+        let batch = counterpart(view, step, by).filter(is_no_witness)?;
         let (check, own) = (Check { of: batch.part.group, by }, batch.own());
         let result = checked(view, check)?;
         Some((check, step.limits.agree(&result, own)))
@@ -98,6 +143,9 @@ pub fn passed(view: View, step: &StepResults) -> GroupSet {
 pub fn end_after_failure(view: View, step: &StepResults) -> Option<Entry> {
     let failed = Vec::from_iter(outcomes(view, step).filter(|it| !it.1).map(|it| it.0));
     let first = *failed.first()?;
+    if let Some(entry) = leave_out(view, step, &failed) {
+        return Some(entry);
+    }
     let fit = step.batches.iter().map(Batch::own).filter(|it| step.limits.is_plausible(it));
     let mut idle = Vec::from_iter(fit.map(|it| it.by).filter(|&it| !is_new(view, it)));
     let checks = failed.iter().filter_map(|&Check { of, .. }| {
@@ -112,4 +160,31 @@ pub fn end_after_failure(view: View, step: &StepResults) -> Option<Entry> {
     };
     let membership = Membership { ends_trials: true, tried, ..Membership::of(view.run_state) };
     Some(Entry::Review { generation: view.run_state.generation(), review, membership })
+}
+
+/// Lets a step that cannot afford another pass go on without the groups that failed trials have put in
+/// doubt. They return on probation, and so are not left out a second time.
+fn leave_out(view: View, step: &StepResults, failed: &[Check]) -> Option<Entry> {
+    let (run_state, mut membership) = (view.run_state, Membership::of(view.run_state));
+    if view.affords_another_pass() || run_state.are_batches_fixed() {
+        return None;
+    }
+    for &check @ Check { of, by } in failed {
+        let (own, result) = (counterpart(view, step, by)?.own(), checked(view, check)?);
+        if is_on_probation(view, by) || is_on_probation(view, of) {
+            return None;
+        }
+        membership.participants.remove(by);
+        if !step.limits.is_plainly_wrong(&result, own) {
+            membership.participants.remove(of);
+        }
+    }
+    let kept = membership.participants.without(&run_state.reviews().on_trial);
+    let is_trusted = |it| !is_new(view, it) && !is_on_probation(view, it);
+    (kept.len() >= view.quorum() && kept.iter().any(is_trusted)).then(|| {
+        let (confirmed, inconclusive) = Default::default();
+        let review = Review::Close { confirmed, inconclusive };
+        membership.tried = passed(view, step);
+        Entry::Review { generation: run_state.generation(), review, membership }
+    })
 }

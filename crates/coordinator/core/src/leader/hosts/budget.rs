@@ -1,0 +1,100 @@
+//! The 30 s by which a failure may delay a step. Waits for hosts, checks and samples all draw on them.
+//!
+//! ```text
+//! begun        due    on time                 waits end     passes end    30 s late
+//!   |-----------|--------|------------------------|-------------|-------------|
+//!    usual step     5 s                          20 s          25 s
+//! ```
+//!
+//! What does not fit is left to a later step, in which a trial does it beside the passes. A step
+//! overruns its budget only if it could not commit safely otherwise.
+
+use std::time::Duration;
+
+use spareline_protocol::{HostPhase, Timeouts};
+
+use super::View;
+
+/// What the step in flight has spent, and what it may.
+#[derive(Clone, Copy)]
+pub(crate) struct Budget {
+    /// How long the step has lasted.
+    elapsed: Duration,
+    /// How long it would take without a failure.
+    usual: Duration,
+    /// A sixth of the whole. A shorter `late_max_s` shortens only the waits.
+    unit: Duration,
+}
+
+impl Budget {
+    /// Whether the step has spent next to nothing. No later step would have more time for a check.
+    pub fn is_on_time(self) -> bool {
+        self.elapsed < self.usual + self.unit
+    }
+
+    /// Whether the step is in time if it commits after this much more.
+    pub fn affords(self, time: Duration) -> bool {
+        self.elapsed + time < self.usual + self.unit * 6
+    }
+
+    /// Whether passes of this length fit before the rest of the step, and an exchange that is redone.
+    pub fn affords_passes(self, time: Duration) -> bool {
+        Self { elapsed: self.elapsed.max(self.usual), ..self }.affords(time + self.unit)
+    }
+
+    /// The budget of the next step.
+    pub fn unspent(self) -> Self {
+        Self { elapsed: Duration::ZERO, ..self }
+    }
+
+    /// A long batch is no failure, so its pass spends nothing.
+    pub fn after_pass(self, pass: Duration) -> Self {
+        Self { usual: self.usual.max(pass), ..self }
+    }
+}
+
+impl View<'_> {
+    pub(crate) fn budget(&self) -> Budget {
+        Budget {
+            elapsed: self.now.saturating_sub(self.timing().step_began_at),
+            usual: self.timing().step.get(),
+            unit: self.timeouts().late_max.max(Timeouts::default().late_max) / 4,
+        }
+    }
+
+    /// The longest pass that a participant has lately reported. This visits every section.
+    pub(crate) fn longest_pass(&self) -> Duration {
+        let pass = |(_, host)| self.activity(host).times.get(HostPhase::Compute);
+        self.working_speakers().filter_map(pass).max().unwrap_or_default()
+    }
+
+    /// See [`Budget::is_on_time`].
+    pub(crate) fn is_on_time(&self) -> bool {
+        self.budget().after_pass(self.longest_pass()).is_on_time()
+    }
+
+    pub(crate) fn affords_another_pass(&self) -> bool {
+        let pass = self.longest_pass();
+        self.budget().after_pass(pass).affords_passes(pass)
+    }
+
+    /// How much longer a late host may be waited for, if the step has `spent` this on it already. The
+    /// last round of a step gets some time in any case, or healthy hosts could not finish it.
+    pub(crate) fn wait_left(&self, spent: Duration) -> Duration {
+        let late_max = self.timeouts().late_max;
+        late_max.saturating_sub(spent).max(late_max / 4)
+    }
+
+    /// What the step's earlier rounds have spent of that wait.
+    ///
+    /// A stuck host can hold up the other groups' passes until a redo frees them, and only then does
+    /// its own clock start. The pass before a check counts too.
+    pub(crate) fn time_before_redo(&self) -> Duration {
+        let (timing, reviews) = (self.timing(), self.run_state.reviews());
+        // A retry starts the step over.
+        if reviews.retry > 0 || timing.redos == 0 && reviews.checks.is_empty() {
+            return Duration::ZERO;
+        }
+        timing.round_began_at.saturating_sub(timing.step_began_at)
+    }
+}
