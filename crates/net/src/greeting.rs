@@ -58,6 +58,8 @@ pub enum Purpose {
         /// How many hosts its launcher starts on that machine.
         machine_hosts: u32,
     },
+    /// From an operator, who gets the stacks of a host's threads as one optional string.
+    Stacks,
 }
 
 /// Why a node does not take a connection whose greeting is in order.
@@ -106,9 +108,12 @@ impl Purpose {
             Self::Control | Self::Arrival { .. } | Self::Raft | Self::Admin | Self::Launcher => {
                 Role::Coordinator
             }
-            Self::Relay(_) | Self::Lane(_) | Self::Bulk(_) | Self::Shards | Self::Inspect => {
-                Role::Host
-            }
+            Self::Relay(_)
+            | Self::Lane(_)
+            | Self::Bulk(_)
+            | Self::Shards
+            | Self::Inspect
+            | Self::Stacks => Role::Host,
         }
     }
 
@@ -123,7 +128,7 @@ impl Purpose {
             Self::Raft => role == Role::Coordinator,
             Self::Admin => role != Role::Host,
             Self::Launcher => role == Role::Host,
-            Self::Inspect => role == Role::Operator,
+            Self::Inspect | Self::Stacks => role == Role::Operator,
             Self::Shards => true,
         }
     }
@@ -139,7 +144,7 @@ impl Purpose {
             Self::Lane(_) => Priority::Lane,
             Self::Bulk(_) => Priority::Resync,
             Self::Shards => Priority::Bulk,
-            Self::Inspect => Priority::Exempt,
+            Self::Inspect | Self::Stacks => Priority::Exempt,
         }
     }
 
@@ -149,7 +154,7 @@ impl Purpose {
         let (header_bytes_max, payload_bytes_max) = match self {
             Self::Control | Self::Arrival { .. } | Self::Relay(_) => (64 * MIB, 0),
             Self::Raft | Self::Admin => (1024 * MIB, GIB),
-            Self::Launcher => (64 * MIB, 0),
+            Self::Launcher | Self::Stacks => (64 * MIB, 0),
             // A trainer that does its own exchange returns the sum as one block, and a standby
             // fetches that block in one frame.
             Self::Lane(_) => (4 * MIB, 64 * GIB),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, LogId, PlanChange};
+use crate::{Command, CordonChange, LogId, PlanChange};
 
 /// A command, with the place in the log at which it was given.
 ///
@@ -25,6 +25,8 @@ enum Subject<'a> {
     Checkpoint(crate::Step),
     Size,
     Host(&'a str),
+    Cordon(&'a str),
+    Health(&'a str),
 }
 
 impl Command {
@@ -57,6 +59,10 @@ impl Command {
             }
             Self::Plan(PlanChange::Resize(_)) => Some(Subject::Size),
             Self::Drain { host } | Self::ForceOut { host } => Some(Subject::Host(host)),
+            Self::Cordon { name, change: CordonChange::Set(_) | CordonChange::Lift } => {
+                Some(Subject::Cordon(name))
+            }
+            Self::Cordon { name, .. } => Some(Subject::Health(name)),
             Self::Save | Self::ForgetStore | Self::ScriptEvaluated { .. } | Self::HostsStarting => {
                 None
             }

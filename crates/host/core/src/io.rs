@@ -70,6 +70,8 @@ pub enum Event {
     Settings(Rank, Box<Settings>),
     /// The trainer has raised this error while it applied this step, and is about to exit.
     UpdateFailed(Step, String),
+    /// Something for the leader to show to operators.
+    Diagnosis(spareline_protocol::Diagnosis),
     /// The disk has news about the stored sums.
     SumDisk(SumDiskEvent),
     /// The trainer has reduced this block of a file's sum. Its exchange may yet change the block.
@@ -168,6 +170,8 @@ pub enum Effect {
     End(Ending),
     /// The trainer hangs. End the process without its help, so that the launcher starts a new one.
     Abort,
+    /// Write every thread's stack to the log, and answer with an [`Event::Diagnosis`] if there are any.
+    ShowStacks,
     /// Work on the files of the stored sums. These tasks are carried out in order, on another thread.
     SumDisk(SumDiskTask),
     /// Pass on these blocks of this round's sum as soon as the trainer has reduced them.

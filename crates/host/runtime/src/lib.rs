@@ -22,6 +22,7 @@
 #![warn(missing_docs)]
 
 mod allocator;
+mod diagnostics;
 mod early_blocks;
 mod error;
 mod handle;
@@ -32,6 +33,7 @@ mod snapshotter;
 mod summary;
 mod task_queue;
 
+pub use diagnostics::{Diagnostics, Stacks};
 pub use handle::Host;
 pub use options::Options;
 pub use progress::Progress;

@@ -49,6 +49,8 @@ pub struct Options {
     pub insecure_network: bool,
     /// The file to which the host appends its events, for the audit.
     pub history: Option<PathBuf>,
+    /// What operators can learn about the trainer.
+    pub diagnostics: std::sync::Arc<crate::Diagnostics>,
     /// The socket of a drill.
     pub hooks: Option<PathBuf>,
     /// Handle SIGTERM. The first signal calls [`leave`](crate::Host::leave), and the second ends

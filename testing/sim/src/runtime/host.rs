@@ -214,6 +214,7 @@ impl World {
                 let delay = self.rng.between(ms(1), ms(300));
                 self.after(delay, node, Local::Exit);
             }
+            Effect::ShowStacks => {}
             Effect::Abort => {
                 if !self.is_hung(node, true) {
                     self.breach(Rule::OneGroup, format!("{} is killed as hung", self.name(node)));

@@ -33,7 +33,8 @@ impl Leader {
             None => self
                 .before_any_commit(run_state)
                 .or_else(|| self.end_round(run_state))
-                .or_else(|| self.while_the_round_lasts(run_state)),
+                .or_else(|| self.while_the_round_lasts(run_state))
+                .or_else(|| self.observations.propose()),
         })
     }
 

@@ -2,8 +2,8 @@
 //! on the leader's next wake.
 
 use spareline_protocol::{
-    Command, Incarnation, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind, Request,
-    SectionReport, SumReport,
+    Command, CordonChange, Incarnation, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind,
+    Request, SectionReport, SumReport,
 };
 
 use super::{
@@ -77,6 +77,9 @@ impl Leader {
             }
             (Request::AwaitSum(step), Some(host)) => {
                 cx.storage.sums.writes.on_script_waiting(host, step)
+            }
+            (Request::Diagnosis(it), Some(host)) => {
+                self.observations.on_diagnosis(run_state, host, it)
             }
             (_, None) => {}
         }
@@ -192,6 +195,18 @@ impl Leader {
             Command::Drain { host } => run_state
                 .host_named(&host)
                 .and_then(|host| check_drain(cx, host).map(|()| Entry::Drain(host))),
+            Command::Cordon { name, change } => {
+                // Launchers repeat what their health checks say.
+                let is_news = match change {
+                    CordonChange::CheckFailed(_) => run_state.cordons().is_news(&name, true),
+                    CordonChange::CheckPassed => run_state.cordons().is_news(&name, false),
+                    CordonChange::Set(_) | CordonChange::Lift => true,
+                };
+                if !is_news {
+                    return cx.act(done);
+                }
+                run_state.check_cordon(&name, &change).map(|()| Entry::Cordon(name, change))
+            }
             Command::ForceOut { host } => run_state.host_named(&host).map(Entry::ForceOut),
         };
         self.commands.push_back((id, Entry::Command { issued, decision: entry.map(Box::new) }));

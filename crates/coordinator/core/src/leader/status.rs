@@ -21,6 +21,11 @@ impl Leader {
         &self.shared.storage.checkpoints
     }
 
+    /// What this leader has gathered about hosts for operators.
+    pub fn observations(&self) -> &super::Observations {
+        &self.observations
+    }
+
     /// What a replay that cannot go on exactly is waiting for, and what an operator can do.
     pub fn impasse(&self, run_state: &RunState) -> Option<&Refusal> {
         self.recovery.impasse(run_state)

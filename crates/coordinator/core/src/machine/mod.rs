@@ -479,7 +479,7 @@ impl Coordinator {
         let StampedEntry { unix_ms, entry } = StampedEntry::decode(data);
         let is_opening = matches!(entry, Entry::Amend(_)) || self.state.run_state.is_none();
         let is_catalog_entry = matches!(entry, Entry::Catalog(_));
-        let changes = self.state.apply(log_id, entry);
+        let changes = self.state.apply(log_id, StampedEntry { unix_ms, entry });
         if let Some((leader, run_state)) = self.leading().filter(|_| !is_catalog_entry) {
             leader.on_applied(run_state, &changes);
         }

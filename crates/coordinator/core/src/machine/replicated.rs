@@ -35,7 +35,9 @@ impl ReplicatedState {
         postcard::from_bytes(snapshot).expect("a snapshot holds a run state")
     }
 
-    pub(super) fn apply(&mut self, log_id: LogId, entry: Entry) -> Vec<Change> {
+    pub(super) fn apply(&mut self, log_id: LogId, stamped: StampedEntry) -> Vec<Change> {
+        let StampedEntry { unix_ms, entry } = stamped;
+        self.run_state.iter_mut().for_each(|it| it.stamp(unix_ms));
         if matches!(entry, Entry::Amend(_) | Entry::Begin { .. }) {
             self.specified_index = log_id.index;
         }
@@ -104,7 +106,7 @@ impl Snapshotter {
     pub fn follow(&mut self, applied: Applied) -> Option<(LogId, Vec<u8>)> {
         match applied {
             Applied::Entry(log_id, data) => {
-                self.state.apply(log_id, StampedEntry::decode(&data).entry);
+                self.state.apply(log_id, StampedEntry::decode(&data));
                 self.entries_since = (self.entries_since + 1) % self.every_entries;
                 let encode =
                     || postcard::to_stdvec(&self.state).expect("the run state always encodes");

@@ -24,6 +24,7 @@ impl RunState {
         self.log_id = log_id;
         let changes = self.changes_of(entry);
         self.follow_for_rollbacks(&changes);
+        self.annals.follow(&changes, &self.steps, &self.faults);
         self.update_deal();
         self.note_lost_owner();
         changes
@@ -100,6 +101,8 @@ impl RunState {
             }
             Entry::Drain(host) => self.assignments.drain(host, false),
             Entry::ForceOut(host) => self.assignments.drain(host, true),
+            Entry::Cordon(name, change) => self.change_cordon(&name, change),
+            Entry::Frames(frames) => self.annals.add_frames(frames),
             Entry::LastStep(step) => {
                 self.set_last_step(Some(step));
                 self.set_participants(self.participants.clone(), false, out);

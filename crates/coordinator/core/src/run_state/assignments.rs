@@ -12,7 +12,7 @@ use spareline_protocol::{
 };
 
 use super::{
-    Cause, Evidence, Fault,
+    Cause, CordonedBy, Cordons, Evidence, Fault, Scope,
     machines::{Machines, Slowness},
 };
 use crate::placement::FAILURES_TOLERATED_MAX;
@@ -50,6 +50,9 @@ pub struct HostRecord {
     pub draining: bool,
     /// Whether that drain does not wait until the run can do without the host's disk.
     pub is_forced_out: bool,
+    /// Who has cordoned the host, its machine or its domain.
+    #[serde(default)]
+    pub cordon: Option<CordonedBy>,
     /// What checks of its gradients have shown. A restart of its process does not reset this.
     pub trust: Trust,
     /// The version of the script that its latest process runs.
@@ -186,6 +189,8 @@ pub struct Assignments {
     by_incarnation: HashMap<Incarnation, HostId>,
     domains: Vec<String>,
     machines: Machines,
+    #[serde(default)]
+    pub(super) cordons: Cordons,
     /// The holder of each slot, by group and then by rank.
     assigned_slots: Vec<Vec<Option<HostId>>>,
     replacements: BTreeMap<Slot, HostId>,
@@ -201,6 +206,7 @@ pub struct Assignments {
 struct Shortlists {
     unassigned: Vec<HostId>,
     drained: Vec<HostId>,
+    cordoned_holders: Vec<HostId>,
 }
 
 /// Equal run states must encode to equal bytes, and a hash map's order differs between processes.
@@ -220,6 +226,7 @@ impl Assignments {
             by_incarnation: HashMap::new(),
             domains: Vec::new(),
             machines: Machines::default(),
+            cordons: Cordons::default(),
             assigned_slots: vec![vec![None; ranks]; groups],
             replacements: BTreeMap::new(),
             group_versions: vec![0; groups],
@@ -248,12 +255,18 @@ impl Assignments {
         &self.shortlists().drained
     }
 
+    /// The cordoned hosts that still hold a slot, in the order of their IDs.
+    pub fn cordoned_holders(&self) -> &[HostId] {
+        &self.shortlists().cordoned_holders
+    }
+
     fn shortlists(&self) -> &Shortlists {
         self.shortlists.get_or_init(|| {
             let mut lists = Shortlists::default();
             for (host, record) in self.hosts() {
                 lists.unassigned.extend(record.slot().is_none().then_some(host));
                 lists.drained.extend(record.draining.then_some(host));
+                lists.cordoned_holders.extend(record.cordon.and(record.slot()).map(|_| host));
             }
             lists
         })
@@ -351,6 +364,9 @@ impl Assignments {
             self.domains.len() - 1
         }) as u32);
         let host = *self.by_name.entry(name.clone()).or_insert(HostId(self.hosts.len() as u32));
+        let cordon = (self.cordons.on(Scope::Host, &name))
+            .max(self.cordons.on(Scope::Machine, &machine))
+            .max(self.cordons.on(Scope::Domain, self.domain_name(domain)));
         let mut record = HostRecord {
             name,
             domain,
@@ -365,6 +381,7 @@ impl Assignments {
             is_excused: false,
             draining: false,
             is_forced_out: false,
+            cordon,
             trust: Trust::default(),
             script_version,
             failed_evaluations: 0,
@@ -387,6 +404,9 @@ impl Assignments {
             self.hosts.push(record);
         }
         self.by_incarnation.insert(peer.incarnation, host);
+        if self.cordons.judge_check(self.machines.count()) {
+            self.follow_cordons();
+        }
         if let Some(slot) = self.host(host).slot() {
             self.bump_versions(slot, index);
         }
@@ -562,5 +582,43 @@ impl Assignments {
         let record = &mut self.hosts[host.index()];
         record.draining = true;
         record.is_forced_out |= is_forced;
+    }
+}
+
+/// Names, and the cordons on them.
+impl Assignments {
+    /// Each machine's domain and name, by its ID.
+    pub fn machine_names(&self) -> Vec<(DomainId, &str)> {
+        self.machines.names()
+    }
+
+    /// The smallest thing that has this name. A machine often has its host's, and a domain its machine's.
+    pub(super) fn scope_of(&self, name: &str) -> Option<Scope> {
+        (self.named(name).map(|_| Scope::Host))
+            .or_else(|| {
+                self.machines.names().iter().any(|it| it.1 == name).then_some(Scope::Machine)
+            })
+            .or_else(|| self.domains.iter().any(|it| it == name).then_some(Scope::Domain))
+    }
+
+    /// Whether a cordoned host, its machine or its domain has this name.
+    pub(super) fn has_cordoned(&self, name: &str) -> bool {
+        let machines = self.machines.names();
+        self.hosts.iter().filter(|it| it.cordon.is_some()).any(|it| {
+            [&it.name, machines[it.machine.index()].1, self.domain_name(it.domain)].contains(&name)
+        })
+    }
+
+    /// Call this after a change of the cordons.
+    pub(super) fn follow_cordons(&mut self) {
+        self.shortlists.take();
+        let on = |scope, name: &str| self.cordons.on(scope, name);
+        let machines =
+            Vec::from_iter(self.machines.names().iter().map(|it| on(Scope::Machine, it.1)));
+        let domains = Vec::from_iter(self.domains.iter().map(|it| on(Scope::Domain, it)));
+        for it in &mut self.hosts {
+            let around = machines[it.machine.index()].max(domains[it.domain.0 as usize]);
+            it.cordon = on(Scope::Host, &it.name).max(around);
+        }
     }
 }

@@ -72,6 +72,10 @@ pub enum Entry {
     Drain(HostId),
     /// Like `Drain`, but the host goes even if its disk is still needed.
     ForceOut(HostId),
+    /// Cordons the host, machine or domain of this name, or lifts its cordon.
+    Cordon(String, spareline_protocol::CordonChange),
+    /// Where the trainers of evicted hosts were, by the numbers of those faults.
+    Frames(std::collections::BTreeMap<u64, String>),
     /// The run stops cleanly after this step. Hosts that know it when they join say it in `Join`.
     LastStep(Step),
     /// An operator pauses the run between two steps.

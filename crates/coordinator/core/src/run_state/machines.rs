@@ -36,6 +36,12 @@ impl Machines {
         *self.ids.entry((domain, name)).or_insert(next)
     }
 
+    pub fn names(&self) -> Vec<(DomainId, &str)> {
+        let mut names = vec![(DomainId(0), ""); self.ids.len()];
+        self.ids.iter().for_each(|((domain, name), id)| names[id.index()] = (*domain, name));
+        names
+    }
+
     pub fn count(&self) -> usize {
         self.ids.len()
     }

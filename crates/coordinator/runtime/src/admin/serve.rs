@@ -3,7 +3,7 @@
 use std::io;
 
 use spareline_net::{Connection, Purpose};
-use spareline_protocol::{Command, Refusal};
+use spareline_protocol::{Command, CordonChange, Refusal};
 use tokio::sync::oneshot;
 
 use super::{
@@ -38,12 +38,17 @@ pub async fn serve(
 
 /// A launcher has only a host's credentials, with which it must not steer the run.
 fn is_open_to_launchers(request: &AdminRequest) -> bool {
-    use Command::{Epilogue, HostsStarting, ScriptEvaluated, ScriptFailed};
+    use Command::{Cordon, Epilogue, HostsStarting, ScriptEvaluated, ScriptFailed};
+    use CordonChange::{CheckFailed, CheckPassed};
     match request {
         AdminRequest::Command(it) => {
             matches!(
                 it.command,
-                ScriptFailed(_) | ScriptEvaluated { .. } | Epilogue { .. } | HostsStarting
+                ScriptFailed(_)
+                    | ScriptEvaluated { .. }
+                    | Epilogue { .. }
+                    | HostsStarting
+                    | Cordon { change: CheckFailed(_) | CheckPassed, .. }
             )
         }
         _ => matches!(request, AdminRequest::Status(_)),

@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 pub(super) struct Context {
     pub network: Network,
     pub hooks: Hooks,
+    pub diagnostics: Arc<crate::Diagnostics>,
     pub peer: Peer,
     /// These two are set when the host joins the run.
     pub run: Arc<OnceLock<RunId>>,

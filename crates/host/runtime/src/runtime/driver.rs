@@ -9,7 +9,9 @@ use std::{
 use spareline_host_core::{Done, Effect, Event, Host as Machine, Record, Task};
 use spareline_net::{Connection, Frame};
 use spareline_node::{Folder, History, Moment};
-use spareline_protocol::{Ending, LogId, Now, PeerMessage, RunId, RunSpec, SumDiskTask};
+use spareline_protocol::{
+    Down, Ending, LogId, Notice, Now, PeerMessage, RunId, RunSpec, SumDiskTask,
+};
 use spareline_store::{ShardStore, ShardStoreEvent, SumStore, shard_store, sum_store};
 use tokio::{runtime::Handle, sync::mpsc::UnboundedSender, time::Instant};
 
@@ -119,6 +121,11 @@ impl Driver {
             Event::FromPeer { peer, message: PeerMessage::State { .. }, .. } => {
                 self.context.hooks.reach_resync(peer.incarnation);
             }
+            Event::Down(_, Down::To(to, Notice::Welcome { .. }))
+                if *to == self.context.peer.incarnation =>
+            {
+                self.pending.extend(self.context.diagnostics.versions())
+            }
             // A member's last messages may still be in the inbox after it has been closed.
             Event::FromMember(member, _) => return self.inbound.has_member(*member),
             Event::MemberClosed(member) => return self.inbound.close_member(*member),
@@ -211,14 +218,8 @@ impl Driver {
                 tracing::error!(cause = why.cause, "this host has no more work");
             }
             Effect::End(ending) => self.task_queue.end(ending),
-            Effect::Abort => {
-                eprintln!("spareline: the training script hangs, so its process is killed");
-                // An exit would run handlers, which may wait for whatever the trainer waits for.
-                _ = rustix::process::kill_process(
-                    rustix::process::getpid(),
-                    rustix::process::Signal::KILL,
-                );
-            }
+            Effect::ShowStacks => self.context.diagnostics.show_stacks(self.local.clone()),
+            Effect::Abort => self.context.diagnostics.abort(),
         }
     }
 
@@ -272,6 +273,13 @@ impl Driver {
     fn record(&mut self, log_id: LogId, record: &Record) {
         if matches!(record, Record::Restored { .. }) {
             self.context.hooks.reach(Moment::Restore);
+        }
+        if matches!(record, Record::Restored { .. } | Record::Resynced { .. }) {
+            let (folder, is_from_peer) =
+                (self.folder.path().to_owned(), matches!(record, Record::Resynced { .. }));
+            tokio::task::spawn_blocking(move || {
+                spareline_node::first_state::note(&folder, is_from_peer)
+            });
         }
         records::write(&self.history, log_id, record, |peer| self.inbound.name_of(peer));
     }

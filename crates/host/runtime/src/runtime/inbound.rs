@@ -76,6 +76,7 @@ impl Inbound {
                 self.members.insert(member, (outbox, task));
             }
             Purpose::Inspect => drop(tokio::spawn(serve_inspector(context, connection))),
+            Purpose::Stacks => drop(tokio::spawn(context.diagnostics.serve(connection))),
             Purpose::Shards => {
                 if let Some(shard_store) = context.shard_store.get().cloned() {
                     tokio::spawn(async move { shard_store.serve(connection).await });

@@ -1,6 +1,7 @@
 //! The network thread: it waits for events, and gives them to the [`Driver`].
 
 mod context;
+mod diagnostics;
 mod driver;
 mod inbound;
 mod log_id_file;
@@ -109,6 +110,7 @@ impl Runtime {
             last_step,
             coordinators,
             mut job,
+            diagnostics,
             ..
         } = options;
         tracing::info!(name, domain, %address, "looking for the leader");
@@ -125,7 +127,8 @@ impl Runtime {
             last_step,
         };
         let (inputs, inbox) = mpsc::channel(INBOX_MAX);
-        let context = Context { network, hooks, peer, run, shard_store: Arc::default(), inputs };
+        let context =
+            Context { network, hooks, diagnostics, peer, run, shard_store: Arc::default(), inputs };
         job.age = spareline_node::launcher_age().unwrap_or(job.age + began.elapsed());
         let driver = Driver {
             machine: Machine::new(Config {

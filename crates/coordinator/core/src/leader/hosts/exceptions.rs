@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use spareline_protocol::HostId;
 
 use super::View;
+use crate::run_state::{CordonedBy, Phase};
 
 impl<'a> View<'a> {
     /// Every host that is not [alive](Self::is_alive).
@@ -18,6 +19,18 @@ impl<'a> View<'a> {
     /// The hosts whose sessions go through no lead.
     pub(crate) fn without_lead(self) -> impl Iterator<Item = HostId> + use<'a> {
         self.all_speakers().filter(move |&host| !self.session(host).relayed)
+    }
+
+    /// Whether the host is to hand over its slot, because it is leaving or cordoned.
+    pub(crate) fn is_unwanted(&self, host: HostId) -> bool {
+        self.is_leaving(host) || self.run_state.assignments().host(host).cordon.is_some()
+    }
+
+    /// Whether a cordon keeps the host from getting a slot. No health check keeps a run paused.
+    pub(crate) fn is_kept_out(&self, host: HostId) -> bool {
+        self.run_state.assignments().host(host).cordon.is_some_and(|by| {
+            by == CordonedBy::Operator || !self.is_paused() || self.run_state.phase() == Phase::Held
+        })
     }
 
     /// The hosts that [are leaving](Self::is_leaving), and have not been dismissed yet.

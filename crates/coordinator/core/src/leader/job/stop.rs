@@ -157,7 +157,9 @@ fn is_job_ending(cx: &mut Context) -> bool {
                 asked_at.push(session.staying_at);
                 has_live_leaver |= is_alive;
             }
-            (None, is_leaving) => spares += usize::from(is_alive && !is_leaving),
+            (None, is_leaving) => {
+                spares += usize::from(is_alive && !is_leaving && record.cordon.is_none())
+            }
         }
     }
     if !has_live_leaver || spares >= cx.run_state.spec().quorum_hosts() {

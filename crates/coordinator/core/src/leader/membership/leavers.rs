@@ -103,7 +103,7 @@ pub(crate) fn stuck_handover(view: View) -> Option<Slot> {
     let assignments = view.run_state.assignments();
     let is_stuck = |&(&slot, &host): &(&Slot, &HostId)| {
         let activity = view.activity(host);
-        assignments.holder(slot).is_some_and(|it| view.is_leaving(it))
+        assignments.holder(slot).is_some_and(|it| view.is_unwanted(it))
             && view.run_state.participants().contains(slot.group)
             && (activity.phase, activity.waits_for) == (HostPhase::Init, Some(Blocker::Collective))
             && activity.blocked > RECORD_WAIT_MAX

@@ -4,6 +4,7 @@
 //! together, and `transfers` decides how that gets the state. It ends in [`Roster::next_step`], which
 //! adds each group that has the current state to the participants.
 
+mod cordoned;
 mod departures;
 mod leavers;
 mod reliability;
@@ -33,6 +34,7 @@ use crate::run_state::{DeferredSkip, Entry, Membership, TransferProgress};
 pub(super) struct Roster {
     transfers: Transfers,
     leavers: Leavers,
+    cordoned: cordoned::Cordoned,
     reliability: Reliability,
     /// The groups with a host that wants to leave and has no replacement.
     unreplaced: GroupSet,
@@ -57,6 +59,11 @@ impl Roster {
         if !membership.dismissed.is_empty() {
             cx.storage.note_going(&membership.dismissed);
             return Some(reconfigure(run_state, membership));
+        }
+        if membership.moves.len() + membership.replacements.len() == 0 {
+            let mut cordoned = std::mem::take(&mut self.cordoned);
+            cordoned.propose(&self.scheduler(cx.view(), suspicions, recovery), &mut membership);
+            self.cordoned = cordoned;
         }
         if membership.moves.len() + membership.replacements.len() > 0 {
             let moves = membership.moves.iter().map(|to| (to.host, to.slot));
@@ -128,6 +135,7 @@ impl Roster {
             }
         }
         self.scheduler(view, &[], recovery).hand_over_in_a_pause(&self.unreplaced, &mut membership);
+        self.cordoned.at_commit(&self.scheduler(view, &[], recovery), &mut membership);
         membership
     }
 
@@ -152,6 +160,7 @@ impl Roster {
         let mut warnings = self.leavers.warnings(view.run_state);
         warnings.extend(leavers::quorum_warnings(view));
         warnings.extend(leavers::lone_group_warning(view));
+        warnings.extend(cordoned::warnings(view));
         warnings
     }
 

@@ -164,9 +164,9 @@ impl Scheduler<'_> {
         occupancy
     }
 
-    fn without_leaving_spares(&self) -> Occupancy<'_> {
+    pub fn without_leaving_spares(&self) -> Occupancy<'_> {
         let mut occupancy = self.occupancy();
-        occupancy.spares.retain(|spare| !self.view.is_leaving(spare.host));
+        occupancy.spares.retain(|spare| !self.view.is_unwanted(spare.host));
         occupancy
     }
 
@@ -213,7 +213,7 @@ impl Scheduler<'_> {
         let (view, assignments) = (self.view, self.view.run_state.assignments());
         let is_lost = |to: &Move| {
             matches!(view.presence(to.host), Presence::Closed | Presence::Silent)
-                || view.is_leaving(to.host)
+                || view.is_unwanted(to.host)
                 || self.is_working(to.slot) && !view.can_prepare_alone(to)
         };
         let is_set = |host| {
@@ -224,7 +224,7 @@ impl Scheduler<'_> {
         let rival = |to: &Move| {
             assignments.holder(to.slot).filter(|&holder| {
                 view.is_alive(holder)
-                    && !view.is_leaving(holder)
+                    && !view.is_unwanted(holder)
                     && assignments.host(holder).blamed.is_none()
             })
         };
@@ -431,6 +431,7 @@ impl Scheduler<'_> {
         let idle = assignments.unassigned().filter(|&(host, record)| {
             record.role == Role::Spare
                 && is_wanted(record)
+                && !view.is_kept_out(host)
                 && view.is_alive(host)
                 && !view.is_quarantined(host)
                 && (!view.is_leaving(host) || self.is_kept_at_work(host) && !is_too_soon(host))

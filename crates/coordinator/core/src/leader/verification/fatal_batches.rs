@@ -401,7 +401,7 @@ impl FatalBatches {
             && (run_state.reviews().checks.is_empty() || !passed.is_empty())
             && run_state.reviews().deferred.is_empty()
             && assignments.replacements().is_empty();
-        let is_staying = |host| view.is_alive(host) && !view.is_leaving(host);
+        let is_staying = |host| view.is_alive(host) && !view.is_unwanted(host);
         // Such a host would keep the other group out too.
         let is_computing = |host| view.session(host).report.activity.phase == HostPhase::Compute;
         let is_older = |host| {

@@ -1,0 +1,142 @@
+//! What the leader gathers only for operators: who is late, what machines run, and where a host hung.
+//!
+//! A step costs it one update for each group, and none for a host.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use spareline_protocol::{Diagnosis, HostId, HostPhase, MachineId, Notice, PhaseTimes, one_line};
+
+use super::{View, context::Context, hosts::timing::median};
+use crate::run_state::{Cause, Change, Entry, Role, RunState};
+
+/// The weight of the latest step in a host's lateness.
+const WEIGHT: f64 = 0.05;
+/// A host whose lateness is less than this part of a step is forgotten.
+const LATENESS_MIN: f64 = 0.001;
+const PRUNE_EVERY_STEPS: u64 = 64;
+
+/// A new leader begins without any.
+#[derive(Default)]
+pub struct Observations {
+    /// How many steps have been measured.
+    steps: u64,
+    /// A moving average for each host that was lately its group's slowest, and the step that it is of.
+    lateness: BTreeMap<HostId, (f64, u64)>,
+    versions: BTreeMap<MachineId, Arc<str>>,
+    /// How many machines have each.
+    version_counts: BTreeMap<Arc<str>, usize>,
+    /// By the number of the fault.
+    unlogged_frames: BTreeMap<u64, String>,
+}
+
+impl Observations {
+    /// By what part of a step each host's gradient has lately come after the median group's.
+    pub fn lateness(&self) -> impl Iterator<Item = (HostId, f64)> {
+        let all_weights = 1.0 - faded((1.0, 0), self.steps);
+        self.lateness.iter().map(move |(&host, &it)| (host, faded(it, self.steps) / all_weights))
+    }
+
+    /// The versions that most machines have.
+    pub fn usual_versions(&self) -> Option<&str> {
+        self.version_counts.iter().max_by_key(|it| it.1).map(|it| &**it.0)
+    }
+
+    /// The machines that have others, with those.
+    pub fn unusual_versions(&self) -> impl Iterator<Item = (MachineId, &str)> {
+        let usual = self.usual_versions();
+        let machines = self.versions.iter().take_while(|_| self.version_counts.len() > 1);
+        machines.map(|(&machine, it)| (machine, &**it)).filter(move |it| Some(it.1) != usual)
+    }
+
+    /// Call this once a step has committed that moves no host, while its votes are still at hand.
+    pub(super) fn on_step(&mut self, view: View) {
+        let (run_state, step) = (view.run_state, view.timing().step.get());
+        let groups = run_state.participants().iter();
+        let passes = Vec::from_iter(groups.filter_map(|it| view.votes().slowest(it)));
+        let Some(usual) = median(passes.iter().map(|it| it.1)) else { return };
+        // A replay deals the work unevenly.
+        if step.is_zero() || run_state.position() < run_state.committed() {
+            return;
+        }
+        self.steps += 1;
+        for (slot, took) in passes {
+            let Some(host) = run_state.assignments().holder(slot) else { continue };
+            // One long batch must not outweigh a machine that is slow in every step.
+            let late =
+                ((took.as_secs_f64() - usual.as_secs_f64()) / step.as_secs_f64()).clamp(-1.0, 1.0);
+            let mean = self.lateness.entry(host).or_default();
+            *mean = (faded(*mean, self.steps) + WEIGHT * late, self.steps);
+        }
+        if self.steps.is_multiple_of(PRUNE_EVERY_STEPS) {
+            self.lateness.retain(|_, it| faded(*it, self.steps).abs() >= LATENESS_MIN);
+        }
+    }
+
+    pub(super) fn on_change(cx: &mut Context, change: &Change) {
+        if let Change::Fault { fault, .. } = change
+            && matches!(fault.cause, Cause::Hung | Cause::Late | Cause::Stuck)
+        {
+            cx.tell(fault.host, Notice::ShowStacks);
+        }
+    }
+
+    pub(super) fn on_diagnosis(&mut self, run_state: &RunState, host: HostId, it: Diagnosis) {
+        match it {
+            Diagnosis::Frames(frames) => {
+                let latest = run_state.faults().iter().rfind(|it| it.fault.host == host);
+                let lacks =
+                    |&it: &u64| run_state.annals().note(it).is_some_and(|it| it.frames.is_none());
+                let number = latest.map(|it| it.number).filter(lacks);
+                self.unlogged_frames.extend(number.map(|it| (it, one_line(&frames))));
+            }
+            Diagnosis::Versions(text) => {
+                let count = self.version_counts.entry(one_line(&text).into());
+                let shared = count.key().clone();
+                *count.or_default() += 1;
+                let machine = run_state.assignments().host(host).machine;
+                if let Some(former) = self.versions.insert(machine, shared)
+                    && let Some(count @ 2..) = self.version_counts.remove(&former)
+                {
+                    self.version_counts.insert(former, count - 1);
+                }
+            }
+        }
+    }
+
+    pub(super) fn propose(&mut self) -> Option<Entry> {
+        let frames = std::mem::take(&mut self.unlogged_frames);
+        (!frames.is_empty()).then_some(Entry::Frames(frames))
+    }
+}
+
+/// What is left of an average at `step`, if the host has not been late since.
+fn faded((mean, of_step): (f64, u64), step: u64) -> f64 {
+    mean * (1.0 - WEIGHT).powi(i32::try_from(step - of_step).unwrap_or(i32::MAX))
+}
+
+impl View<'_> {
+    /// Whether the trainer of a host that was left behind is still in the work that it was given up in.
+    pub fn is_hung(&self, host: HostId) -> bool {
+        let (activity, record) =
+            (self.session(host).report.activity, self.run_state.assignments().host(host));
+        // A pass cannot be interrupted, so one that is called off may run to its end.
+        let limit = self.heartbeat_timeout + self.timing().step.get() * 2;
+        let is_given_up = record.role == Role::Spare || record.blamed == Some(Cause::Hung);
+        let is_stuck = match activity.phase {
+            HostPhase::Idle | HostPhase::Init => false,
+            HostPhase::Update | HostPhase::Checksum | HostPhase::UserCode => {
+                is_given_up && activity.elapsed > limit
+            }
+            _ => activity.cancelled_for.is_some_and(|it| it > limit),
+        };
+        is_stuck && !activity.is_at_work
+    }
+
+    /// For each participating group, the longest that each phase has last taken on one of its hosts.
+    pub fn phase_times(&self) -> impl Iterator<Item = PhaseTimes> {
+        self.run_state.participants().iter().map(|group| {
+            let times = self.speakers(group).map(|host| self.activity(host).times);
+            times.fold(PhaseTimes::default(), PhaseTimes::longest)
+        })
+    }
+}
