@@ -3,12 +3,13 @@
 use std::{io, net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use spareline_net::{Connection, Network, Purpose};
 use spareline_protocol::Shard;
 use tokio::time::timeout;
 
-use crate::{blocking::blocking, shard_bytes::buffer_for};
+use crate::shard_bytes::{buffer_for, gather};
 
 /// The timeout while another holder is left to try, so that a paused holder does not delay a
 /// restore.
@@ -92,25 +93,12 @@ async fn fetch_from(
     idle_timeout: Duration,
 ) -> io::Result<Bytes> {
     let mut incoming = Incoming::open(network, shard, holder, idle_timeout).await?;
-    let (mut bytes, mut hasher) = (buffer_for(&shard)?, Box::new(blake3::Hasher::new()));
-    let mut frames = incoming.frames().await?;
-    while !frames.is_empty() {
-        // Fresh pages and hashing cost more than the socket does, so they go to another thread.
-        let appending = blocking(move || {
-            for frame in frames {
-                hasher.update(&frame);
-                bytes.extend_from_slice(&frame);
-            }
-            (bytes, hasher)
-        });
-        let (appended, next) = tokio::join!(appending, incoming.frames());
-        ((bytes, hasher), frames) = (appended, next?);
-    }
-    if hasher.finalize() == shard.checksum {
-        Ok(bytes.into())
-    } else {
-        Err(incoming.report_damage())
-    }
+    let batches = stream::try_unfold(&mut incoming, |incoming| async move {
+        let frames = incoming.frames().await?;
+        io::Result::Ok((!frames.is_empty()).then_some((frames, incoming)))
+    });
+    let bytes = gather(&shard, buffer_for(&shard)?, batches.boxed()).await?;
+    bytes.ok_or_else(|| incoming.report_damage())
 }
 
 /// A shard on its way from one holder, not yet verified.

@@ -18,7 +18,7 @@ use spareline_protocol::{CheckpointId, LogId, Manifest, RunId, STORE_PART_BYTES,
 use super::{manifest, rate_limit::RateLimit, umask};
 use crate::{
     blocking::blocking,
-    shard_bytes::{buffer_for, is_sound},
+    shard_bytes::{buffer_for, gather},
 };
 
 const MANIFEST: &str = "manifest.json";
@@ -32,9 +32,8 @@ const PARTS_WANTED: u64 = 32;
 const PART_BYTES_MAX: u64 = 64 << 20;
 /// The most parts that S3 accepts in one upload.
 const PARTS_MAX: u64 = 10_000;
-const PARTS_IN_FLIGHT: usize = 4;
-/// Fewer than for a download, because uploads run during training, when memory is scarce.
-const UPLOAD_PARTS_IN_FLIGHT: usize = 2;
+/// One request moves under 100 MB/s on S3.
+const PARTS_IN_FLIGHT: usize = 8;
 
 /// Why a request to the store failed.
 #[derive(Debug, thiserror::Error)]
@@ -283,7 +282,9 @@ impl Store {
                 Ok(send.await.map_err(unavailable)?)
             }
         });
-        sends.try_buffered(UPLOAD_PARTS_IN_FLIGHT).try_collect::<()>().await?;
+        // Uploads run during training, when memory is scarce, so they hold a quarter of the shard.
+        let in_flight = ((size_bytes / part_bytes / 4) as usize).clamp(2, PARTS_IN_FLIGHT);
+        sends.try_buffered(in_flight).try_collect::<()>().await?;
         upload.complete().await.map_err(unavailable)?;
         unfinished.0 = None;
         rate_limit.wait_for_bytes(size_bytes).await;
@@ -340,20 +341,15 @@ impl Store {
             }
             _ => return Err(StoreError::Missing(format!("{path} is missing or too short"))),
         }
-        let mut bytes = buffer_for(shard).map_err(unavailable)?;
+        let buffer = buffer_for(shard).map_err(unavailable)?;
         let part_bytes = self.part_bytes(shard, rate_limit);
         let reads = parts(shard.size_bytes, part_bytes).map(|range| async move {
             rate_limit.admit(&range).await;
-            Ok::<_, StoreError>(self.client()?.get_range(path, range).await?)
+            Ok::<_, StoreError>(vec![self.client()?.get_range(path, range).await?])
         });
-        let mut reads = stream::iter(reads).buffered(PARTS_IN_FLIGHT);
-        while let Some(part) = reads.try_next().await? {
-            bytes.extend_from_slice(&part);
-        }
-        let bytes = Bytes::from(bytes);
-        if !is_sound(shard, &bytes).await {
-            return Err(StoreError::Damaged(format!("{path} has the wrong checksum")));
-        }
+        let bytes = gather(shard, buffer, stream::iter(reads).buffered(PARTS_IN_FLIGHT)).await?;
+        let bytes =
+            bytes.ok_or_else(|| StoreError::Damaged(format!("{path} has the wrong checksum")))?;
         rate_limit.wait_for_bytes(shard.size_bytes).await;
         Ok(bytes)
     }
