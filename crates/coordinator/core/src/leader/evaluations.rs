@@ -37,7 +37,9 @@ impl Evaluations {
     pub fn on_request(&mut self, cx: &mut Context, host: HostId, request: EvaluationRequest) {
         let id = request.id;
         let (answer, audience) = self.answer(cx.view(), host, request);
+        let goes_on = matches!(answer, EvaluationAnswer::Take(_) | EvaluationAnswer::Wait);
         for host in audience {
+            cx.hosts.told(host).to_evaluate = goes_on.then_some(id.step);
             cx.tell(host, Notice::Evaluation(id, answer.clone()));
         }
     }

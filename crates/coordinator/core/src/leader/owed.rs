@@ -48,9 +48,18 @@ pub(super) fn is_repeating(view: View, host: HostId) -> bool {
     view.run_state.debt().is_some_and(is_heir)
 }
 
-/// Whether the latest step has been handed over to another group than this host's.
+/// Whether another group does this host's work: the latest step's, or its part of an evaluation.
 pub(super) fn is_handed_to_other(view: View, host: HostId) -> bool {
     view.run_state.debt().is_some_and(|it| it.handovers > 0 && Some(it.owner) != view.group(host))
+        || view
+            .group(host)
+            .and_then(|it| view.members(it).next())
+            .is_some_and(|it| is_evaluating(view, it))
+}
+
+/// Whether a rank 0 is in a shared evaluation. Its script gets the step only after that.
+fn is_evaluating(view: View, host: HostId) -> bool {
+    view.holding(host).is_some_and(|it| view.session(host).told.to_evaluate == Some(it.step))
 }
 
 fn after_loss(view: View, debt: &Debt) -> Option<Settlement> {
@@ -79,6 +88,9 @@ fn is_left_to_owner(view: View, debt: &Debt, next: FollowUp) -> bool {
     let Some(late) = late.filter(|_| is_every_process(view, debt, |it| view.is_alive(it))) else {
         return false;
     };
+    if !is_every_process(view, debt, |it| !is_evaluating(view, it)) {
+        return false;
+    }
     // Undeclared code is late at once. But an eviction aborts its collectives, if it has any.
     let is_undeclared = debt.processes.len() == 1
         && matches!(late.evidence, Evidence::Overdue { phase: HostPhase::Compute, .. });
