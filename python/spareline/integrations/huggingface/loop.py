@@ -35,6 +35,7 @@ from spareline.integrations.hooks import (
     runs_at_commit,
 )
 from spareline.integrations.huggingface.arguments import check_prepared
+from spareline.integrations.huggingface.evaluation import SharedLoss
 from spareline.integrations.inputs import Inputs
 from spareline.integrations.records import Records
 from spareline.state.extras import Counters
@@ -131,6 +132,7 @@ class Loop:
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=0)
         folder, device = self._args.output_dir, self._args.device
         self.records = Records(self.run, self._totals, folder, device, self)
+        self.shared_loss = SharedLoss(trainer, self.run)
 
     def train(self) -> None:
         self.is_running = True
@@ -304,8 +306,20 @@ class Loop:
         self._steps_observed += 1
         self._checks.check("on_step_end", thorough=self._steps_observed <= _THOROUGH_STEPS)
         self._own_requests = {commit.step: _requests(self._trainer.control)}
+        if not self.run.is_main_group:
+            self._help_to_evaluate(commit.step)
         with self.records.observing():
             self._record(commit, has_news=is_first_record, is_repeat=is_repeat)
+
+    def _help_to_evaluate(self, step: int) -> None:
+        """This group has yet to end the epoch, so it asks only the trainer's own intervals."""
+        control = TrainerControl(should_evaluate=self._trainer.control.should_evaluate)
+        if self.ends_epoch(step) or step == self._state.max_steps:
+            DefaultFlowCallback().on_epoch_end(self._args, self._state, control)
+        if control.should_evaluate:
+            with self._inputs.loading():
+                self.shared_loss.help()
+            self._checks.accept_changes()
 
     def _record(
         self,
@@ -370,6 +384,7 @@ class Loop:
             self._only_while_in_charge(self._handler, "call_event"),
             self._only_while_in_charge(trainer, "_save_checkpoint"),
             replaced(self, "_place", place),
+            self.shared_loss.leading(),
         ):
             trainer._maybe_log_save_evaluate(
                 trainer._tr_loss,

@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -77,10 +77,13 @@ class Trainer(transformers.Trainer):
     def is_local_process_zero(self) -> bool:
         return self.is_world_process_zero()
 
-    def evaluation_loop(self, *args: Any, **kwargs: Any) -> Any:
-        loop = self._loop
-        with loop.evaluating() if loop is not None and loop.is_running else nullcontext():
-            return super().evaluation_loop(*args, **kwargs)
+    def evaluation_loop(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
+        alone = partial(super().evaluation_loop, dataloader, *args, **kwargs)
+        if (loop := self._loop) is None or not loop.is_running:
+            return alone()
+        with loop.evaluating():
+            prefix = kwargs.get("metric_key_prefix", "")
+            return loop.shared_loss.output(dataloader, prefix) or alone()
 
     def _check_is_own(self, checkpoint: Any) -> None:
         """With `get_last_checkpoint`, a restarted process asks for one that this run has written.

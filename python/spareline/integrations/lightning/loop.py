@@ -42,6 +42,7 @@ from spareline.integrations.lightning.averaging import Average
 from spareline.integrations.lightning.modes import Modes
 from spareline.integrations.lightning.position import Position
 from spareline.integrations.lightning.support import check_prepared
+from spareline.integrations.lightning.validation import SharedValidation
 from spareline.integrations.records import Records
 from spareline.state.extras import Counters
 from spareline.state.model import exclude_from_state
@@ -179,6 +180,7 @@ class Loop:
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=-1)
         folder = trainer.default_root_dir
         self.records = Records(self.run, self._progress, folder, device, self)
+        self._validation = SharedValidation(trainer, self.run, self._checks.accept_changes)
 
     def train(self) -> None:
         loop = self._fit.epoch_loop
@@ -524,6 +526,8 @@ class Loop:
                     return on_run_end()
 
                 marked.enter_context(replaced(loop.val_loop, "on_run_end", end_batches))
+                shared_step = self._validation.step
+                marked.enter_context(replaced(loop.val_loop, "_evaluation_step", shared_step))
                 self._note(validates=True)
                 batches.enter_context(self.records.repeatable())
                 loop.on_advance_end(fetcher)

@@ -5,10 +5,9 @@ torchtitan builds one loader for a fixed data-parallel rank. Here the rank in th
 """
 
 import time
-from collections.abc import Generator, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import dataclass, replace
-from itertools import islice
+from dataclasses import dataclass
 from typing import Any
 
 from torchtitan.components.data.loader import BaseDataLoader, DataloaderExhaustedError
@@ -70,47 +69,3 @@ class _TimedLoader:
                 self._times_s.append(time.perf_counter() - start)
                 yield microbatch
                 start = time.perf_counter()
-
-
-def validate_for_all_groups(validator: Any, groups: int, microbatches_per_step: int) -> None:
-    """Makes one group validate on the samples that plain torchtitan would give to all of them."""
-    steps, loader = validator.config.steps, validator.dl_config
-    if steps > 0:
-        validator.config = replace(validator.config, steps=steps * groups)
-        validator.dl_config = _GroupsInTurn.Config(
-            loader=loader,
-            groups=groups,
-            microbatches=steps * microbatches_per_step,
-            max_num_documents=loader.max_num_documents,
-        )
-
-
-class _GroupsInTurn(Configurable):  # type: ignore[misc]
-    """The first microbatches of this rank's loader in each group, one group after another."""
-
-    @dataclass(kw_only=True, slots=True)
-    class Config(BaseDataLoader.Config):  # type: ignore[misc]
-        loader: BaseDataLoader.Config
-        groups: int
-        microbatches: int
-
-    def __init__(self, config: Config, *, dp_rank: int, dp_world_size: int, **rest: Any) -> None:
-        self._microbatches = self._read(config, dp_rank, dp_world_size, rest)
-
-    def __iter__(self) -> Iterator[TrainingMicrobatch]:
-        return self._microbatches
-
-    def close(self) -> None:
-        self._microbatches.close()
-
-    @staticmethod
-    def _read(
-        config: Config, rank: int, ranks: int, arguments: dict[str, Any]
-    ) -> Generator[TrainingMicrobatch, None, None]:
-        for group in range(config.groups):
-            place = {"dp_rank": group * ranks + rank, "dp_world_size": config.groups * ranks}
-            loader = config.loader.build(**place, **arguments)
-            try:
-                yield from islice(loader, config.microbatches)
-            finally:
-                loader.close()

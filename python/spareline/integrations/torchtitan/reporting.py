@@ -12,6 +12,7 @@ from torchtitan.training_engine import TrainingEngine
 
 from spareline import Commit, Run
 from spareline.integrations.hooks import overrides
+from spareline.integrations.torchtitan.validation import validate
 
 
 def without_writers(config: MetricsProcessor.Config) -> MetricsProcessor.Config:
@@ -20,7 +21,7 @@ def without_writers(config: MetricsProcessor.Config) -> MetricsProcessor.Config:
 
 
 class Reporter:
-    """The main group validates, and one of its ranks logs. Both move when that group fails."""
+    """One rank of the main group logs. That moves when the group fails."""
 
     def __init__(
         self, trainer: Trainer, run: Run, recipe: Trainer.Config, *, is_logging_rank: bool
@@ -51,15 +52,13 @@ class Reporter:
             self._processor.log(commit.step, commit.loss, max_loss, commit.grad_norm, extra)
         self._processor.step_last_log = commit.step
 
-    def end_step(self, step: int) -> None:
+    def end_step(self, step: int, groups: int) -> None:
         trainer = self._trainer
         self._profile(step)
         self._step = step
         if self._recipe.validator is not None and trainer.validator.should_validate(step):
             self._follow_election()
-            if self._run.is_main_group:
-                with self._run.evaluating():
-                    trainer.validator.validate(trainer.engine.model_parts, step)
+            validate(trainer, self._run, step, groups)
 
     def _follow_election(self) -> None:
         is_elected = self._is_logging_rank and self._run.is_main_group

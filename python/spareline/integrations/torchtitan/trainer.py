@@ -28,7 +28,7 @@ from spareline.errors import refusal
 from spareline.integrations.hooks import overrides
 from spareline.integrations.torchtitan import bypassed
 from spareline.integrations.torchtitan import config as settings
-from spareline.integrations.torchtitan.data import GroupLoaders, StepData, validate_for_all_groups
+from spareline.integrations.torchtitan.data import GroupLoaders, StepData
 from spareline.integrations.torchtitan.experts import LoadBalancing, aux_loss_metrics
 from spareline.integrations.torchtitan.export import Export
 from spareline.integrations.torchtitan.reporting import Reporter, without_writers
@@ -97,8 +97,6 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         config.dataloader = GroupLoaders.around(config.dataloader)
         # Its decorator would swallow the `RunExit` of a host that is released while it builds.
         inspect.unwrap(Trainer.__init__)(self, config)
-        if config.validator is not None:
-            validate_for_all_groups(self.validator, shape.groups, self.num_pp_microbatches)
 
         context = self.engine.parallelism_context
         self._microbatches = self.gradient_accumulation_steps * self.num_pp_microbatches
@@ -161,7 +159,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             extra["n_tokens_seen"] = self._progress["tokens_seen"]
             extra["replica_groups"] = commit.groups
             self._reporter.log(commit, float(commit.stats["max_loss"].max()), extra)
-        self._reporter.end_step(commit.step)
+        self._reporter.end_step(commit.step, self._groups)
 
     def on_step(self, commit: Commit) -> None:
         """Runs after each update, on every host and in replays too."""
