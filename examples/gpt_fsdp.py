@@ -4,8 +4,8 @@ spareline run --groups 2 --hosts-per-group 2 --spares 1 --dir runs/fsdp examples
 """
 
 import argparse
+import inspect
 import os
-import pydoc
 
 import torch
 import torch.distributed as dist
@@ -32,7 +32,7 @@ torch.use_deterministic_algorithms(True)
 torch.manual_seed(0)  # Every host builds the same initial model.
 model = GPT()
 loader = DataLoader(Text(model.context), batch_size=args.batch_size, shuffle=True)
-held_out = Text(model.context, pydoc.plain(pydoc.render_doc("json")))
+held_out = Text(model.context, inspect.getsource(argparse))
 
 # In place of PyTorch's own. A spare waits here until it is needed, and learns its rank.
 spareline.init_process_group(args.backend)
@@ -54,7 +54,7 @@ def loss_of(batch: list[torch.Tensor]) -> torch.Tensor:
 
 def validate(index: int, count: int) -> dict[str, float]:
     # FSDP2 needs the same number of batches on every rank.
-    share = Subset(held_out, range(index, len(held_out) // count * count, count))
+    share = Subset(held_out, [(index + count * it) % len(held_out) for it in range(32)])
     batches = DataLoader(share, batch_size=args.batch_size)
     return {"loss": sum(loss_of(it).item() * len(it[0]) for it in batches), "samples": len(share)}
 
