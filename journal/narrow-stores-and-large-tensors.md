@@ -17,6 +17,7 @@ gave each request 30 s in all. Every part in flight shares the link, so all of t
 That deadline had two defects of its own, which we found only by reading. Any quick transfer took the doublings back, also a copy between two hosts, of which each save
 has many. And the last shards of a checkpoint have the link to themselves, so they are quick too, and the next checkpoint timed out again.
 The store and the hosts' links now have a count each, and a transfer that has needed its extra time keeps it for an hour.
+At first an upload used only the store's count. A test with slow links on the hosts then missed its 600 s, since it had to learn the same thing twice. It now takes the larger.
 
 It costs this: the first checkpoint on a narrow store still wastes the tries that time out, which is 180 s where it needs 160. `store_mbit` avoids that, and the warning now says so.
 An upload that hangs after its job has reached the store is given up after 60 s or more, and not after 30.
