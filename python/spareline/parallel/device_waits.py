@@ -56,6 +56,8 @@ class DeviceWaits:
         self._marks: defaultdict[int, deque[tuple[_Mark, bool]]] = defaultdict(deque)
         #: Events that have been passed. To record one again is cheaper than to create one.
         self._spare: list[torch.cuda.Event] = []
+        #: By their handles. To make such an object takes longer than to record an event.
+        self._streams: dict[int, torch.cuda.Stream] = {}
         self._lock = threading.Lock()
         #: Whether a stream was inside a wait at the latest poll.
         self.is_blocked = False
@@ -66,7 +68,9 @@ class DeviceWaits:
 
     def around(self, call: Callable[[], T], *, is_in_setup: bool) -> T:
         """Makes a call that may have the current stream wait for other ranks."""
-        stream = torch.cuda.current_stream(self.device)
+        handle = torch_compat.current_stream_handle(self.device.index)
+        if (stream := self._streams.get(handle)) is None:
+            stream = self._streams[handle] = torch.cuda.current_stream(self.device)
         self._mark(stream, is_in_setup, begins=True)
         try:
             return call()
