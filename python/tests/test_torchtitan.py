@@ -534,3 +534,21 @@ def test_the_export_is_made_although_the_main_process_is_struck(cluster: Cluster
     dcp_to_torch_save(export, cluster.out / "export.pt")
     saved, final = torch.load(cluster.out / "export.pt", weights_only=False), cluster.export()
     assert saved["norm.weight"].equal(final["norm.weight"])
+
+
+@pytest.mark.skipif(not IS_FULL, reason="`make test-torchtitan-full` runs this")
+@pytest.mark.parametrize("mode", ["constant", "balanced"])
+@pytest.mark.parametrize("case", ["llama fsdp prompts accumulate", "llama pp prompts accumulate"])
+def test_a_batch_that_does_not_shrink_trains_as_without_faults(cluster: Cluster, case, mode):
+    case = f"{case} pretrained faults"
+    torchrun(cluster, 1, f"{case} --seed-checkpoint")
+    launch(cluster, case, flags=f"--set global_batch={mode}")
+    cluster.train(groups=GROUPS, steps=2)
+    cluster.send(SIGKILL, cluster.holder(0, rank=0))
+    cluster.train(groups=GROUPS - 1, steps=2)
+    cluster.train(groups=GROUPS, steps=2)
+    (cluster.out / "finish").touch()
+    cluster.finish()
+    assert set(map(len, cluster.log())) == {GROUPS}
+    names = [LOSS, "grad_norm"]
+    assert all(error < 1e-4 for error in differences(cluster, case, names).values())

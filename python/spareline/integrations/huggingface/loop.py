@@ -243,10 +243,10 @@ class Loop:
     def resign(self) -> None:
         self._set_main(False)
 
-    def _compute_gradient(self, batches: list[Any]) -> tuple[Tensor, Tensor | None, dict[str, Any]]:
+    def _compute_gradient(self, given: list[Any]) -> tuple[Tensor, Tensor | None, dict[str, Any]]:
         """Returns the arguments of `Run.step`."""
         trainer, args = self._trainer, self._args
-        batches, items = trainer.get_batch_samples(iter(batches), len(batches), args.device)
+        batches, items = trainer.get_batch_samples(iter(given), len(given), args.device)
         trainer.current_gradient_accumulation_steps = len(batches)
         # The trainer divides the loss by this group's tokens, where DDP would use those of all
         # groups. So that division is undone here, and the commit divides by the total.
@@ -261,7 +261,8 @@ class Loop:
 
         loss, flos = torch.zeros((), device=args.device), 0.0
         with replaced(trainer.accelerator, "backward", weighted_backward):
-            for number, batch in enumerate(batches, 1):
+            # In a balanced run, going through `given` seeds the generators for each micro-batch.
+            for number, (batch, _) in enumerate(zip(batches, given, strict=False), 1):
                 loss += trainer.training_step(self._model, batch, at_least_one)
                 flos += float(trainer.floating_point_ops(batch))
                 trainer._track_num_input_tokens(batch)

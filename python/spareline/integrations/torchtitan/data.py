@@ -37,10 +37,10 @@ class GroupLoaders(Configurable):  # type: ignore[misc]
         self.data_parallel = (dp_rank, dp_world_size)
         self._loading_s: list[float] = []
 
-    def stream(self, microbatches: int) -> Stream:
+    def stream(self, microbatches: int, together: int = 1) -> Stream:
         """A loader that runs out ends the run, as it does in plain torchtitan."""
         epochs = None if getattr(self._config, "repeat", False) else 1
-        return Stream(self._open, epochs=epochs, microbatches=microbatches)
+        return Stream(self._open, epochs=epochs, microbatches=microbatches, together=together)
 
     def take_loading_times(self) -> list[float]:
         """The seconds that each microbatch has taken since the last call."""

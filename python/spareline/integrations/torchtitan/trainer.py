@@ -130,7 +130,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             )
             is_logging_rank = self._is_first_of_stage and engine.pp_has_last_stage
             self._reporter = Reporter(self, self.run, self._recipe, is_logging_rank=is_logging_rank)
-            stream = self.dataloader.stream(self._microbatches)
+            stream = self.dataloader.stream(self._microbatches, self.num_pp_microbatches)
             self.run.train(self.compute_step, stream, steps=self.config.training.steps)
             self._count_steps(self._progress["step"])
             self._export_final_weights()
