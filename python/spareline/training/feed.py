@@ -220,6 +220,8 @@ class Feed:
         if late is not None and late[0] == (batch_id, self.source.phase()):
             _, batch, self.failure = late
             return batch
+        if task.is_check:  # The group returns by a trial, and needs its own batch only after that.
+            self._late = late
         step, trained = self._trained
         trained = [it for it in trained if step == task.step and it != batch_id]
         self.source.expect([self.source.place(it.following()) for it in trained])
