@@ -162,7 +162,7 @@ impl Shape {
         };
         // Very short and very long steps both cost many events, so their clusters are small.
         let slots_max = if (ms(80)..secs(2)).contains(&compute_time) { 32 } else { 6 };
-        let spec = draw_spec(rng, slots_max);
+        let spec = widen(draw_spec(rng, slots_max), slots_max);
         let ranks = spec.hosts_per_group as usize;
         let has_ballast = spec.link_mbit == 0 && rng.chance(0.5);
         let mut shape = Self {
@@ -379,6 +379,23 @@ impl Shape {
                 needs_group,
             }),
         }
+    }
+}
+
+/// Gives a few runs sections of five or six ranks. Only those have members that are no samples.
+fn widen(spec: RunSpec, slots_max: u32) -> RunSpec {
+    let rng = &mut SimRng::new(spec.seed.rotate_left(32));
+    if !(spec.uses_relays() && slots_max >= 32 && rng.chance(0.1)) {
+        return spec;
+    }
+    let (groups, hosts_per_group, hosts_per_domain) =
+        rng.pick(&[(6, 6, 6), (3, 12, 6), (3, 9, 9), (5, 5, 5)]);
+    RunSpec {
+        groups,
+        hosts_per_group,
+        hosts_per_domain,
+        min_groups: spec.min_groups.min(groups),
+        ..spec
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Cause, Change};
-use spareline_protocol::Step;
+use spareline_protocol::{Step, StoredSumsMode};
 use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
 
 use crate::staging::{FOR_GOOD, at_step, holder};
@@ -160,4 +160,38 @@ fn a_section_votes_again_if_its_leader_has_stopped_before_the_commit() {
     world.inflict(Fault::Pause(world.leader().unwrap()), FOR_GOOD);
     assert_commits(&mut world, 1, STEP);
     assert_eq!(blamed(&mut world), []);
+}
+
+#[test]
+fn in_an_ordinary_step_the_leader_gets_no_request_of_a_member() {
+    let mut world = World::new(with_leads(6, 6), 0, Detail::Messages);
+    assert_commits(&mut world, 6, LONG);
+    world.take_trace();
+    assert_commits(&mut world, 4, STEP);
+    let to_leader = format!("{} <- Up(", world.name(world.leader().unwrap()));
+    let trace = world.take_trace();
+    let count = |what| -> usize {
+        trace
+            .iter()
+            .filter(|it| it.text.contains(&to_leader))
+            .map(|it| it.text.matches(what).count())
+            .sum()
+    };
+    assert_eq!([" Vote(", "SectionVote("].map(count), [0, 6 * 4]);
+    // Each lane has one stripe, so the leads have two copies of their own, and keep one.
+    assert!(count("Sums(Written") <= 3 * 4 && count("SectionSums(") > 0);
+}
+
+/// A lead that repeated the votes that it has would be ahead of its members' reports of their disks.
+#[test]
+fn a_new_leader_commits_no_step_before_it_has_heard_of_its_sum() {
+    for seed in 0..3 {
+        let mut shape = Shape { latency: STEP / 50, ..with_leads(4, 4) };
+        shape.spec.stored_sums = StoredSumsMode::Sync;
+        let mut world = at_step(shape, seed, 4);
+        world.run_for(STEP).unwrap();
+        world.inflict(Fault::Pause(world.leader().unwrap()), FOR_GOOD);
+        assert_commits(&mut world, 1, STEP * 2);
+        assert!(world.run_state().unwrap().stored_sums().get(Step(5)).is_some(), "seed {seed}");
+    }
 }
