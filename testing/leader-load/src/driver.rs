@@ -167,10 +167,8 @@ impl World {
                 }
                 Effect::Down(link, down) => {
                     *bursts.entry(link.0).or_default() += send(&down, 1);
+                    self.links[link.0 as usize].obey(self.now, &down);
                     let section = &mut self.links[link.0 as usize].section;
-                    if down == Down::Watch {
-                        section.watch(self.now);
-                    }
                     if let Down::Assignments(shared) = &down {
                         let news = |slot| News::Assigned(Some((slot, shared.group_version)));
                         let hosts = shared.hosts.iter();
@@ -199,12 +197,7 @@ impl World {
                 }
                 Effect::Broadcast(down) => {
                     send(&down, self.open_links.len());
-                    if let Down::WantPasses(step) = down {
-                        for &link in &self.open_links {
-                            let link = &mut self.links[link];
-                            link.batch.extend(link.section.want_passes(step));
-                        }
-                    }
+                    self.open_links.iter().for_each(|&link| self.links[link].obey(self.now, &down));
                     if let Down::NewLeader { term, .. } = down {
                         later.push(Ev::NewLeader(c, term));
                     }

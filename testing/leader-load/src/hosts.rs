@@ -36,6 +36,20 @@ pub struct Link {
     pub ballot_box: Option<((Slot, u64), BallotBox)>,
 }
 
+impl Link {
+    /// Acts on what the leader says to a lead.
+    pub fn obey(&mut self, now: Now, down: &Down) {
+        match *down {
+            Down::Watch => self.section.watch(now),
+            Down::WantPasses(step) => self.batch.extend(self.section.want_passes(step)),
+            Down::WantVotes(generation, step) => {
+                self.ballot_box.iter_mut().for_each(|it| it.1.on_wanted((generation, step)))
+            }
+            _ => {}
+        }
+    }
+}
+
 pub fn index_of(incarnation: Incarnation) -> u32 {
     incarnation.0 as u32 & 0xf_ffff
 }
@@ -185,12 +199,13 @@ impl World {
         }
         if let Some(vote) = vote {
             self.voted_at = self.now;
-            self.collect(link, h, vote, &self.hosts[h as usize].script.round.clone());
+            self.collect(link, h, vote);
         }
     }
 
     pub fn flush(&mut self, link: usize) {
         self.links[link].flush_is_due = false;
+        self.count_votes(link);
         let batch = std::mem::take(&mut self.links[link].batch);
         if !batch.is_empty() {
             self.post(link, Up::Requests(self.links[link].section.pack(batch)));
@@ -230,7 +245,7 @@ impl World {
     }
 
     /// Moves the vote that has just joined the link's batch into its lead's real ballot box.
-    fn collect(&mut self, link: usize, h: u32, vote: Vote, round: &Round) -> Option<()> {
+    fn collect(&mut self, link: usize, h: u32, vote: Vote) -> Option<()> {
         let state = self.nodes.iter().filter_map(|it| it.coordinator.as_ref()?.run_state());
         let state = state.max_by_key(|it| it.log_id())?;
         let (host, size) = (&self.hosts[h as usize].script, state.spec().ranks_per_relay());
@@ -249,11 +264,15 @@ impl World {
         if ballot_box.take(self.now, (me, vote), members.map(|&it| self.incarnation(it))) {
             self.links[link].batch.pop();
         }
-        let votes = ballot_box.poll(self.now, me, round);
         self.links[link].ballot_box = Some((key, ballot_box));
-        (!votes.is_empty()).then(|| {
-            self.links[link].batch.extend(votes);
-            self.flush(link)
-        })
+        self.count_votes(link).map(|()| self.flush(link))
+    }
+
+    /// Adds to the link's batch what its ballot box has to send, if that has anything.
+    fn count_votes(&mut self, link: usize) -> Option<()> {
+        let lead = *self.links[link].members.first()?;
+        let (me, round) = (self.incarnation(lead), &self.hosts[lead as usize].script.round);
+        let votes = self.links[link].ballot_box.as_mut()?.1.poll(self.now, me, round);
+        (!votes.is_empty()).then(|| self.links[link].batch.extend(votes))
     }
 }

@@ -15,7 +15,7 @@ use spareline_protocol::*;
 
 use crate::{
     driver::cpu_time,
-    meter::{LIVE_BYTES, Row},
+    meter::{LIVE_BYTES, Meter, Row},
     world::{World, ms},
 };
 
@@ -145,6 +145,10 @@ impl World {
                 is_done
             }
             "blackout" | "wipe" => {
+                // By then the sum of the last step is on the disks.
+                let at = self.committed_at.unwrap_or_default() + ms(self.args.compute_ms / 2);
+                self.until(|world, _| world.now > at);
+                self.meter = Meter { began: self.now, ..Meter::default() };
                 let last = self.committed();
                 for h in 0..self.hosts.len() as u32 {
                     self.kill_host(h);

@@ -36,6 +36,8 @@ pub enum Timer {
     Vote(Step),
     /// Getting the state.
     Resynced,
+    /// Syncing a stripe of a sum that trails its commit.
+    Written(SumFile),
     /// Writing a shard.
     Saved(ShardId),
     /// Moving or removing shards.
@@ -173,6 +175,10 @@ impl Script {
         match timer {
             Timer::Vote(step) => self.vote(turn, step),
             Timer::Resynced => self.resynced(),
+            Timer::Written(file) => {
+                self.disk.write_sum(file);
+                self.send(turn, written(file));
+            }
             Timer::Saved(id) => {
                 self.disk.save(id, self.pace.ranks);
                 self.send_inventory(turn);
@@ -266,8 +272,12 @@ impl Script {
             let before = Rank((slot.rank.0 + self.pace.ranks - 1) % self.pace.ranks);
             for rank in [slot.rank, before].into_iter().take(1 + place as usize % 2) {
                 let file = SumFile { step, generation, rank, stripe };
-                self.disk.write_sum(file);
-                self.send(turn, written(file));
+                match round.sum {
+                    SumHandling::StoreBehind => {
+                        turn.timers.push((self.pace.compute / 6, Timer::Written(file)))
+                    }
+                    _ => self.on_timer(turn, Timer::Written(file)),
+                }
             }
         }
         let vote = Vote {
@@ -275,8 +285,7 @@ impl Script {
             step,
             digest: digest(slot.rank, step.previous()),
             norm_squared: 1.0,
-            summary: (!round.sum.is_load() && round.groups.contains(slot.group))
-                .then(|| Self::summary(slot)),
+            summary: self.has_batch(slot).then(|| Self::summary(slot)),
             loss: Some(2.0),
             took: self.pace.compute,
             excused: Duration::ZERO,
@@ -300,6 +309,10 @@ impl Script {
     fn send_sums(&self, turn: &mut Turn) {
         let (restore, spans) = (self.round.restore, self.disk.sums.clone());
         self.send(turn, Request::Sums(SumReport::Inventory { restore, spans }));
+    }
+
+    fn has_batch(&self, slot: Slot) -> bool {
+        !self.round.sum.is_load() && self.round.groups.contains(slot.group)
     }
 
     fn works(&self) -> bool {
@@ -348,12 +361,23 @@ impl Script {
         });
         let outcome = |slot: Slot| (slot.group, PassOutcome::Finite(Self::summary(slot)));
         let done = self.slot.filter(|_| self.computed == Some(self.round.step));
-        let passes = done.filter(|_| !self.round.sum.is_load()).map(|slot| Passes {
-            id: PassId { step: self.round.step, retry: 0, group_version: self.group_version },
-            own: Vec::from_iter(self.round.groups.contains(slot.group).then(|| outcome(slot))),
-            checks: self.checked.iter().map(|&group| outcome(Slot { group, ..slot })).collect(),
-            ..Passes::default()
-        });
+        let passes =
+            done.filter(|_| !self.round.sum.is_load() || !self.checked.is_empty()).map(|slot| {
+                Passes {
+                    id: PassId {
+                        step: self.round.step,
+                        retry: 0,
+                        group_version: self.group_version,
+                    },
+                    own: Vec::from_iter(self.has_batch(slot).then(|| outcome(slot))),
+                    checks: self
+                        .checked
+                        .iter()
+                        .map(|&group| outcome(Slot { group, ..slot }))
+                        .collect(),
+                    ..Passes::default()
+                }
+            });
         let (restore, ready_for, computed) = (self.round.restore, self.ready_for, self.computed);
         let activity = self.activity(now);
         Report { restore, holding, ready_for, computed, passes, activity, ..Report::default() }

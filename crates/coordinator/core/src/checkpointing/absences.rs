@@ -13,6 +13,9 @@ impl CheckpointManager {
             let limit = if view.slot.is_some() { limit } else { limit / 2 };
             !view.alive && !view.dismissed && (view.absent_for >= limit || logged(view).is_gone)
         };
+        if cluster.catalog.gone().is_empty() && !cluster.unusual().any(|(_, view)| is_gone(view)) {
+            return;
+        }
         let (ranks, hosts) =
             (cluster.spec.hosts_per_group, || cluster.hosts().map(|(_, view)| view));
         let found = hosts().map(|view| Site { is_gone: is_gone(view), ..logged(view) });

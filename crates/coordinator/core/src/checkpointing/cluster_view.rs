@@ -76,7 +76,7 @@ pub trait Hosts {
     }
     /// The host that holds a slot.
     fn holder(&self, slot: Slot) -> Option<HostId>;
-    /// Those that are absent, are leaving or hold no slot, in ascending order.
+    /// Those that are absent or leaving, or are neither in a slot nor empty spares, in ascending order.
     fn unusual(&self) -> &[HostId];
     /// Changes whenever a slot gets another holder.
     fn slots_version(&self) -> u64;

@@ -15,7 +15,7 @@ pub const SHARDS_MAX: usize = 8192;
 const CHUNKS_ALWAYS_ALLOWED: usize = 3;
 /// The most hosts that one call gives new jobs.
 pub const BATCH_MAX: usize = 4096;
-/// A visit to a shard or a host takes well under a microsecond.
+/// A visit to a shard or a host takes about a microsecond.
 const REST_PER_VISIT: Duration = Duration::from_micros(10);
 /// A scan of the disks is seldom urgent, so it rests this many times as long.
 const DISK_SCAN_FACTOR: u32 = 20;
@@ -25,9 +25,9 @@ pub fn chunks_max(cluster: &ClusterView) -> usize {
     (SHARDS_MAX / cluster.spec.hosts_per_group as usize).max(CHUNKS_ALWAYS_ALLOWED)
 }
 
-/// The time from a pass over so many shards to the next.
+/// The time from a pass over so many shards to the next. Finding the unusual hosts takes a glance at the spares.
 pub fn gap(cluster: &ClusterView, shards: usize) -> Duration {
-    REST_PER_VISIT * (shards + cluster.hosts.unusual().len()) as u32
+    REST_PER_VISIT * (shards + cluster.hosts.unusual().len().max(cluster.hosts.count() / 16)) as u32
 }
 
 pub fn disk_scan_gap(cluster: &ClusterView) -> Duration {

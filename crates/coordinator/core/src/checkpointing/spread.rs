@@ -37,7 +37,7 @@ impl Separation {
             return holders.first().map(|&only| vec![only]);
         }
         let mut pairs = holders.iter().flat_map(|&a| holders.iter().map(move |&b| [a, b]));
-        pairs.find(|&[a, b]| self.is_between(cluster, a, b)).map(Vec::from)
+        pairs.find(|&[a, b]| a != b && self.is_between(cluster, a, b)).map(Vec::from)
     }
 
     /// For a shard of which no host can take a second copy: a host that can, together with a third.

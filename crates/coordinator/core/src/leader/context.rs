@@ -5,7 +5,7 @@ use spareline_protocol::{Down, HostId, Incarnation, Notice, Now};
 use super::{
     action::Action,
     clock::Clock,
-    hosts::{HostTable, LinkId, View},
+    hosts::{HostTable, LinkId, Room, View},
     storage::Storage,
 };
 use crate::{
@@ -22,10 +22,10 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub fn new(now: Now, term: u64, run_state: &RunState) -> Self {
+    pub fn new(now: Now, term: u64, run_state: &RunState, room: Room) -> Self {
         Self {
             clock: Clock::new(now),
-            hosts: HostTable::new(now, run_state),
+            hosts: HostTable::new(now, run_state, room),
             storage: Storage::new(now, term),
             actions: Vec::new(),
         }

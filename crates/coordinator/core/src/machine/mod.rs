@@ -24,7 +24,7 @@ pub use self::{
     replicated::{Applied, ReplicatedState, Snapshotter, StampedEntry, logged_store},
 };
 use crate::{
-    leader::{Action, Leader},
+    leader::{Action, Leader, Room},
     run_state::{CatalogEntry, Entry, RunState},
 };
 
@@ -58,6 +58,7 @@ pub struct Coordinator {
     leadership: Option<Leadership>,
     links: HostLinks,
     leaderless_check_at: Now,
+    room: Room,
     effects: Vec<Effect>,
 }
 
@@ -75,6 +76,7 @@ impl Coordinator {
             leadership: None,
             links: HostLinks::default(),
             leaderless_check_at: Now::ZERO,
+            room: Room::default(),
             effects: Vec::new(),
         }
     }
@@ -190,6 +192,9 @@ impl Coordinator {
         if now >= self.leaderless_check_at {
             self.leaderless_check_at = now + LEADERLESS_CHECK_GAP;
             self.links.expire(now);
+            if let (None, Some(run_state)) = (&self.leadership, &self.state.run_state) {
+                self.room.grow(run_state.assignments().hosts().len());
+            }
             let leaderless = self.links.leaderless_count(now);
             self.links.note_leader(self.replica.leader());
             if leaderless > 0
@@ -461,11 +466,12 @@ impl Coordinator {
     fn start_leading(&mut self, now: Now) {
         if let (Some(leadership), Some(run_state)) = (&mut self.leadership, &self.state.run_state) {
             leadership.announced_at = now;
-            let leader = leadership.leader.insert(Leader::new(
+            let leader = leadership.leader.insert(Leader::with_room(
                 now,
                 leadership.term,
                 run_state,
                 self.replica.waived_before(),
+                std::mem::take(&mut self.room),
             ));
             self.links.hung_up().for_each(|name| leader.on_hung_up(run_state, name));
             if let Some((asked_by, age)) = self.ending_age.at(now) {

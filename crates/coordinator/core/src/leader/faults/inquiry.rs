@@ -3,7 +3,9 @@
 //! A section's samples show that a group is overdue, but not which rank the others wait for. So such a
 //! suspicion counts only once the leader hears each host of the group, and of one to compare it with.
 
-use spareline_protocol::{Down, GroupId, GroupSet, HostId, Now, Passes, Step};
+use std::collections::BTreeSet;
+
+use spareline_protocol::{Check, Down, GroupId, GroupSet, HostId, Now, Passes, Step};
 
 use super::detector::Suspicion;
 use crate::{
@@ -39,25 +41,47 @@ impl Inquiry {
     pub fn ask_for_passes(&mut self, cx: &mut Context) {
         let (step, heartbeat) = (cx.run_state.position().next(), cx.run_state.spec().heartbeat());
         let has_asked = self.asked.is_some_and(|it| it.0 == step && cx.now < it.1 + heartbeat);
-        if !has_asked && cx.hosts.leads().next().is_some() && needs_passes(cx.view()) {
+        if has_asked || cx.hosts.leads().next().is_none() {
+            return;
+        }
+        let view = cx.view();
+        if needs_all_passes(view) {
             self.asked = Some((step, cx.now));
-            cx.act(Action::Broadcast(Down::WantPasses(step)));
+            return cx.act(Action::Broadcast(Down::WantPasses(step)));
+        }
+        let groups = view.run_state.participants().iter().filter(|&it| needs_passes_of(view, it));
+        let links = groups.flat_map(|it| view.speakers(it)).filter_map(|it| view.session(it).link);
+        for link in BTreeSet::from_iter(links) {
+            self.asked = Some((step, cx.now));
+            cx.act(Action::Send(link, Down::WantPasses(step)));
         }
     }
 }
 
-fn needs_passes(view: View) -> bool {
+fn needs_passes_of(view: View, group: GroupId) -> bool {
+    let run_state = view.run_state;
+    let usual = view.timing().step.get() + view.heartbeat_timeout;
+    let total = || view.summary(group).total(run_state.pass_id(view.members(group).next()?)?);
+    view.now > view.timing().step_began_at + usual && total().is_none()
+        || run_state.reviews().checks.iter().any(|it| it.of == group || it.by == group)
+        || run_state.stand_ins().iter().any(|it| it.by == group)
+}
+
+fn needs_all_passes(view: View) -> bool {
     let run_state = view.run_state;
     let will_not_vote = |(_, host)| {
         view.passes(host).is_some_and(Passes::has_failed) || view.trouble(host).is_some()
     };
-    let usual = view.timing().step.get() + view.heartbeat_timeout;
+    // A round of checks that outlasts them has raised a doubt.
+    let is_done = |&Check { of, by }: &Check| {
+        view.is_every_rank(by, |host| {
+            view.passes(host).is_some_and(|it| it.check_outcome(of).is_some())
+        })
+    };
     view.is_paused()
         || view.is_asked_to_stop()
-        || view.now > view.timing().step_began_at + usual
         || run_state.position() < run_state.committed()
-        || !run_state.stand_ins().is_empty()
-        || !run_state.reviews().checks.is_empty()
+        || run_state.is_only_for_checks() && run_state.reviews().checks.iter().all(is_done)
         || view.working_speakers().any(will_not_vote)
 }
 

@@ -3,11 +3,11 @@
 //! In a large run, each visit to a session misses the cache. So what every step or poll needs of a whole
 //! group is gathered here as the hosts speak.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use spareline_protocol::{GroupId, PassId, PassOutcome, Rank, Slot};
 
-use super::sessions::Session;
+use super::{sessions::Session, votes::GroupPass};
 use crate::run_state::RunState;
 
 #[derive(Debug)]
@@ -15,7 +15,9 @@ pub(crate) struct GroupSummary {
     /// The group's version, which changes whenever one of its slots gets another process.
     version: u64,
     /// By rank, the pass on the group's own batch that the slot's host has last reported.
-    own_passes: Vec<Option<(PassId, PassOutcome)>>,
+    own_passes: BTreeMap<Rank, (PassId, PassOutcome)>,
+    /// The total of that pass, from the group's latest votes. It outlasts their round.
+    total: Option<(PassId, GroupPass)>,
     /// The ranks whose hosts have last reported some trouble.
     troubled: BTreeSet<Rank>,
     /// Set once every host has been called to this version's rendezvous in its present session.
@@ -23,14 +25,20 @@ pub(crate) struct GroupSummary {
 }
 
 impl GroupSummary {
-    /// `sessions` is by host.
-    pub(super) fn of(run_state: &RunState, group: GroupId, sessions: &[Session]) -> Self {
-        let mut summary = Self {
+    /// That of a group of which no host has been heard.
+    pub(super) fn blank(run_state: &RunState, group: GroupId) -> Self {
+        Self {
             version: run_state.assignments().group_version(group),
-            own_passes: vec![None; run_state.spec().hosts_per_group as usize],
+            own_passes: BTreeMap::new(),
+            total: None,
             troubled: BTreeSet::new(),
             is_called: false,
-        };
+        }
+    }
+
+    /// `sessions` is by host.
+    pub(super) fn of(run_state: &RunState, group: GroupId, sessions: &[Session]) -> Self {
+        let mut summary = Self::blank(run_state, group);
         members(run_state, group, sessions).for_each(|(slot, it)| summary.note_report(slot, it));
         summary
     }
@@ -41,7 +49,10 @@ impl GroupSummary {
 
     /// Call this whenever the report of the slot's host has changed.
     pub(super) fn note_report(&mut self, slot: Slot, session: &Session) {
-        self.own_passes[slot.rank.index()] = own_pass(session, slot.group);
+        match own_pass(session, slot.group) {
+            Some(pass) => self.own_passes.insert(slot.rank, pass),
+            None => self.own_passes.remove(&slot.rank),
+        };
         match session.report.trouble {
             Some(_) => self.troubled.insert(slot.rank),
             None => self.troubled.remove(&slot.rank),
@@ -63,7 +74,16 @@ impl GroupSummary {
 
     /// What this rank has made of its group's own batch, in that try at a step.
     pub fn own_outcome(&self, rank: Rank, id: PassId) -> Option<PassOutcome> {
-        self.own_passes[rank.index()].filter(|it| it.0 == id).map(|it| it.1)
+        self.own_passes.get(&rank).filter(|it| it.0 == id).map(|it| it.1)
+    }
+
+    pub(super) fn set_total(&mut self, total: Option<(PassId, GroupPass)>) {
+        self.total = total;
+    }
+
+    /// What all ranks together have made of the group's own batch, in that try at a step.
+    pub fn total(&self, id: PassId) -> Option<&GroupPass> {
+        self.total.as_ref().filter(|it| it.0 == id).map(|it| &it.1)
     }
 
     /// Whether it says what the sessions do.
@@ -75,7 +95,7 @@ impl GroupSummary {
 
         self.version == run_state.assignments().group_version(group)
             && members(run_state, group, sessions).all(|(Slot { rank, .. }, session)| {
-                key(self.own_passes[rank.index()]) == key(own_pass(session, group))
+                key(self.own_passes.get(&rank).copied()) == key(own_pass(session, group))
                     && self.troubled.contains(&rank) == session.report.trouble.is_some()
                     && (!self.is_called || session.told.rendezvous == Some(self.version))
             })

@@ -12,6 +12,7 @@ mod exceptions;
 mod group;
 mod hang_count;
 mod hearsay;
+mod host_set;
 mod section_votes;
 mod sections;
 mod sent_lanes;
@@ -22,6 +23,7 @@ pub(super) mod timing;
 mod view;
 pub(super) mod votes;
 
+pub(crate) use self::sessions::Room;
 pub(super) use self::{announcement::Announcement, table::HostTable};
 pub use self::{
     sessions::{LinkId, Presence, Session},

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use spareline_protocol::{GroupId, HostId, Now, Rank, Slot};
 
-use super::sessions::LinkId;
+use super::{host_set::HostSet, sessions::LinkId};
 use crate::run_state::RunState;
 
 const SAMPLES_MAX: usize = 16;
@@ -33,7 +33,7 @@ pub(super) struct Sections {
     by_link: BTreeMap<LinkId, u32>,
     by_host: Vec<Option<u32>>,
     unused: Vec<u32>,
-    speakers: BTreeSet<HostId>,
+    speakers: HostSet,
     /// By group, a version of it and the ranks whose hosts speak.
     speaking_ranks: Vec<(Option<u64>, BTreeSet<Rank>)>,
 }
@@ -53,15 +53,15 @@ impl Sections {
     }
 
     pub fn speakers(&self) -> impl Iterator<Item = HostId> {
-        self.speakers.iter().copied()
+        self.speakers.iter()
     }
 
     pub fn speaker_count(&self) -> usize {
-        self.speakers.len()
+        self.speakers.count()
     }
 
     pub fn speaks(&self, host: HostId) -> bool {
-        self.speakers.contains(&host)
+        self.speakers.contains(host)
     }
 
     pub fn speaking_ranks(&self, group: GroupId) -> impl Iterator<Item = Rank> + use<'_> {
@@ -134,11 +134,7 @@ impl Sections {
     }
 
     fn set_speaking(&mut self, run_state: &RunState, host: HostId, speaks: bool) {
-        if speaks {
-            self.speakers.insert(host)
-        } else {
-            self.speakers.remove(&host)
-        };
+        self.speakers.set(host, speaks);
         if let Some(Slot { group, rank }) = run_state.assignments().host(host).slot()
             && let Some((_, ranks)) = self.speaking_ranks.get_mut(group.index())
         {
@@ -155,13 +151,13 @@ impl Sections {
         let assignments = run_state.assignments();
         let (known, count) = (self.by_host.len(), assignments.hosts().len());
         self.by_host.resize(count, None);
-        self.speakers.extend((known..count).map(|it| HostId(it as u32)));
+        (known..count).for_each(|it| self.speakers.set(HostId(it as u32), true));
         self.speaking_ranks.resize(run_state.spec().groups as usize, Default::default());
         for (group, known) in run_state.spec().group_ids().zip(&mut self.speaking_ranks) {
             let (version, members) = (assignments.group_version(group), assignments.members(group));
             if known.0 != Some(version) {
                 let speaks = |rank: &Rank| {
-                    members[rank.index()].is_some_and(|it| self.speakers.contains(&it))
+                    members[rank.index()].is_some_and(|it| self.speakers.contains(it))
                 };
                 *known = (Some(version), run_state.spec().ranks().filter(speaks).collect());
             }

@@ -109,7 +109,30 @@ pub enum Presence {
 
 impl Session {
     pub(crate) fn awaited(heard_at: Now) -> Self {
-        let [since, watched_since, hearing_at, staying_at] = [heard_at; 4];
-        Self { since, heard_at, watched_since, hearing_at, staying_at, ..Self::default() }
+        let mut session = Self::default();
+        session.start_clocks(heard_at);
+        session
+    }
+
+    fn start_clocks(&mut self, at: Now) {
+        [self.since, self.heard_at, self.watched_since, self.hearing_at, self.staying_at] = [at; 5];
+    }
+}
+
+/// Blank sessions, which a follower keeps at hand. Getting their memory from the system would take the new
+/// leader of 276,480 hosts long enough to be deposed.
+#[derive(Default)]
+pub(crate) struct Room(Vec<Session>);
+
+impl Room {
+    /// Gets a little closer to room for so many hosts.
+    pub fn grow(&mut self, hosts: usize) {
+        self.0.resize_with(hosts.min(self.0.len() + 4096), Session::default);
+    }
+
+    pub(super) fn into_awaited(mut self, hosts: usize, heard_at: Now) -> Vec<Session> {
+        self.0.resize_with(hosts, Session::default);
+        self.0.iter_mut().for_each(|it| it.start_clocks(heard_at));
+        self.0
     }
 }

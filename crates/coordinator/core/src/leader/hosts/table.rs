@@ -13,7 +13,7 @@ use super::{
     section_votes::LatestVotes,
     sections::Sections,
     sent_lanes::SentLane,
-    sessions::{LinkId, Session, Told},
+    sessions::{LinkId, Room, Session, Told},
     timing::TimingStats,
     votes::Votes,
 };
@@ -57,11 +57,11 @@ impl Index<HostId> for HostTable {
 }
 
 impl HostTable {
-    pub fn new(now: Now, run_state: &RunState) -> Self {
+    pub fn new(now: Now, run_state: &RunState, room: Room) -> Self {
         let hosts = run_state.assignments().hosts().len();
         let heard_at = now + HELLO_TIME_PER_HOST * hosts as u32;
-        let sessions = Vec::from_iter((0..hosts).map(|_| Session::awaited(heard_at)));
-        let summary = |group| GroupSummary::of(run_state, group, &sessions);
+        let sessions = room.into_awaited(hosts, heard_at);
+        let summary = |group| GroupSummary::blank(run_state, group);
         let mut sections = Sections::default();
         sections.follow_assignments(run_state);
         Self {
@@ -305,6 +305,9 @@ impl HostTable {
         let SectionVote { first, ranks, .. } = vote;
         if self.votes.record_section(vote) {
             self.latest_votes.note(now, run_state, first, ranks);
+            let id = run_state.assignments().holder(first).and_then(|it| run_state.pass_id(it));
+            self.groups[first.group.index()]
+                .set_total(id.zip(self.votes.pass(first.group).cloned()));
         }
     }
 
@@ -322,6 +325,7 @@ impl HostTable {
         match *change {
             Change::Restore { .. } | Change::SkippedAbandonedSteps { .. } => {
                 self.timing.begin_step(now);
+                self.groups.iter_mut().for_each(|it| it.set_total(None));
                 self.sessions.iter_mut().for_each(|session| session.watched_since = now);
             }
             Change::Assigned { host, .. } | Change::Replacement { host, .. } => {

@@ -52,11 +52,7 @@ impl Pause {
             self.lost_since = None;
             return;
         }
-        let seems_ready = |&group: &_| {
-            view.is_every_rank(group, |_| true)
-                && view.speakers(group).all(|host| view.is_ready(host))
-        };
-        let ready_count = view.run_state.spec().group_ids().filter(seems_ready).count();
+        let ready_count = seem_ready(view);
         if ready_count > std::mem::replace(&mut self.ready_count, ready_count) {
             self.arrival_at = view.now;
         }
@@ -92,15 +88,21 @@ impl Pause {
     /// The groups that a paused run resumes with, or `None` if they are too few or more are worth
     /// waiting for.
     pub fn participants(&self, view: View) -> Option<GroupSet> {
-        let (spec, ready) = (view.run_state.spec(), ready_groups(view));
+        self.is_enough(view, seem_ready(view))
+            .then(|| ready_groups(view))
+            .filter(|it| self.is_enough(view, it.len()))
+    }
+
+    fn is_enough(&self, view: View, ready: usize) -> bool {
+        let spec = view.run_state.spec();
         let wait = match (view.run_state.is_starting_up(), view.run_state.is_loading()) {
-            _ if ready.len() == spec.groups as usize => Duration::ZERO,
+            _ if ready == spec.groups as usize => Duration::ZERO,
             (true, _) => self.start_wait(),
             // A replay takes twice as long if one group misses it.
             (_, true) => Timeouts::RESTORE_WAIT,
             _ => spec.heartbeat(),
         };
-        (ready.len() >= view.quorum() && view.now >= self.arrival_at + wait).then_some(ready)
+        ready >= view.quorum() && view.now >= self.arrival_at + wait
     }
 
     /// Whether a rank has been without a live copy for long enough to be sure.
@@ -126,6 +128,14 @@ impl Pause {
 
 pub(crate) fn ready_groups(view: View) -> GroupSet {
     view.run_state.spec().group_ids().filter(|&group| view.is_group_ready(group)).collect()
+}
+
+/// How many groups are ready as far as their speakers show, which is cheap enough for every poll.
+pub(super) fn seem_ready(view: View) -> usize {
+    let seems_ready = |&group: &_| {
+        view.speakers(group).all(|host| view.is_ready(host)) && view.is_every_rank(group, |_| true)
+    };
+    view.run_state.spec().group_ids().filter(seems_ready).count()
 }
 
 /// Whether enough slots for a quorum are vacant or have a live host, and no host has told this

@@ -6,7 +6,7 @@
 
 use spareline_protocol::{Command, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind, Step};
 
-use super::pause::{Pause, lost_lane, may_wake_with_state, ready_groups};
+use super::pause::{Pause, lost_lane, may_wake_with_state, seem_ready};
 use crate::{
     checkpointing::Choice,
     leader::{
@@ -62,7 +62,7 @@ impl Restores {
         let is_loading = run_state.is_loading() && run_state.restored_from() > Step(0);
         let is_needed = pause.needs_restore(view)
             || run_state.must_retry_replay()
-            || is_loading && view.is_paused() && ready_groups(view).len() < view.quorum();
+            || is_loading && view.is_paused() && seem_ready(view) < view.quorum();
         let is_behind = run_state.replay_start() > run_state.position();
         // While most hosts are absent, so are their disks, and an intact checkpoint would seem to
         // be lost. A rewind would make any restore needless.

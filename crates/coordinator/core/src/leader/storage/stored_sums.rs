@@ -49,6 +49,7 @@ pub(crate) struct SumTracker {
     holders: Vec<(u64, Vec<HostId>)>,
     /// The latest round whose sum was found to be at hand.
     found_for: Option<(Step, Generation)>,
+    searched_at: Now,
 
     /// The step that a participant last reported as unreadable, and when.
     unreadable: Option<(Step, Now)>,
@@ -166,9 +167,11 @@ impl SumTracker {
     pub fn give_up(&mut self, view: View, has_arrivals: bool) -> Option<Entry> {
         // The search visits every disk, so it is repeated only in a round that does not get on.
         let round = Some((view.run_state.position().next(), view.run_state.generation()));
-        if self.found_for == round && self.unreadable.is_none() && !view.is_long_overdue() {
+        let is_due = view.is_long_overdue() && view.now > self.searched_at + view.heartbeat_timeout;
+        if self.found_for == round && self.unreadable.is_none() && !is_due {
             return None;
         }
+        self.searched_at = view.now;
         let obstacle = self.obstacle(view);
         self.found_for = round.filter(|_| obstacle.is_none());
         let obstacle = obstacle?;

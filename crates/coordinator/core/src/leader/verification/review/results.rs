@@ -17,6 +17,10 @@ pub struct Batch {
 }
 
 impl Batch {
+    fn has_ranks(&self) -> bool {
+        !self.own().ranks.is_empty()
+    }
+
     pub fn own(&self) -> &GroupResult {
         &self.results[0]
     }
@@ -84,37 +88,31 @@ impl Witnesses {
 impl StepResults {
     /// Returns `None` until every pass that the round asks for has been reported.
     pub fn gather(view: View) -> Option<Self> {
-        Self::ordinary(view).or_else(|| Self::by_rank(view))
-    }
-
-    /// The step as its sections' votes tell it, if they show that no batch needs a second opinion.
-    fn ordinary(view: View) -> Option<Self> {
-        let (reviews, assignments) = (view.run_state.reviews(), view.run_state.assignments());
-        let is_compared = !(reviews.checks.is_empty()
-            && reviews.on_trial.is_empty()
-            && reviews.opinions.is_empty()
-            && reviews.next_passes.is_empty());
-        if is_compared || !view.votes().is_complete() {
-            return None;
-        }
-        let batch = |(part, by): (Part, GroupId)| {
-            let is_trusted = part.group == by && !assignments.is_on_probation(by);
-            let pass = Some(view.votes().pass(by).filter(|_| is_trusted)?.clone());
-            Some(Batch { part, results: vec![GroupResult { by, ranks: Vec::new(), pass }] })
+        let reviews = view.run_state.reviews();
+        reviews.checks.iter().try_for_each(|&check| checked(view, check).map(drop))?;
+        // In a round with an exchange, totals would tell the review nothing before the last vote.
+        let takes_totals = reviews.opinions.is_empty()
+            && reviews.next_passes.is_empty()
+            && (view.votes().is_complete() || view.run_state.is_only_for_checks());
+        let batch = |it: (Part, _)| {
+            let is_compared = reviews.checks.iter().any(|check| check.of == it.0.group);
+            own_pass(view, it)
+                .or_else(|| (takes_totals && !is_compared).then(|| total(view, it))?)
         };
         let batches = view.run_state.round().parts().map(batch).collect::<Option<_>>()?;
         let step = Self::with_checks(view, batches);
-        let is_plain = |it: &Batch| it.results.len() == 1 && step.limits.is_plausible(it.own());
-        let is_doubted = step.witnesses.is_split || !step.lopsided.is_empty();
-        (!is_doubted && step.batches.iter().all(is_plain)).then_some(step)
+        (step.batches.iter().all(Batch::has_ranks) || step.is_beyond_doubt()).then_some(step)
     }
 
-    fn by_rank(view: View) -> Option<Self> {
-        let round = view.run_state.round();
-        let batches = round.parts().map(|part| own_pass(view, part)).collect::<Option<_>>()?;
-        let is_checked =
-            view.run_state.reviews().checks.iter().all(|&check| checked(view, check).is_some());
-        is_checked.then(|| Self::with_checks(view, batches))
+    /// Whether no batch needs a further opinion, so that totals will do for those that were not checked.
+    fn is_beyond_doubt(&self) -> bool {
+        let is_plain = |it: &Batch| {
+            self.limits.is_plausible(it.own())
+                && it.results[1..]
+                    .iter()
+                    .all(|other| it.has_ranks() && self.limits.agree(it.own(), other))
+        };
+        !self.witnesses.is_split && self.lopsided.is_empty() && self.batches.iter().all(is_plain)
     }
 
     /// Leaves out the batches that their groups have not finished.
@@ -208,6 +206,14 @@ pub fn own_pass(view: View, (part, by): (Part, GroupId)) -> Option<Batch> {
         false => result(view, by, |passes| passes.own_outcome(part.group)),
     };
     Some(Batch { part, results: vec![result?] })
+}
+
+/// A group's own batch, as its sections' votes have added it up.
+fn total(view: View, (part, by): (Part, GroupId)) -> Option<Batch> {
+    let id = view.run_state.pass_id(view.members(by).next()?)?;
+    let is_trusted = || part.group == by && !view.run_state.assignments().is_on_probation(by);
+    let pass = Some(view.summary(by).total(id).filter(|_| is_trusted())?.clone());
+    Some(Batch { part, results: vec![GroupResult { by, ranks: Vec::new(), pass }] })
 }
 
 /// What a group has made of its own batch. Every poll asks this, so it visits no session.
