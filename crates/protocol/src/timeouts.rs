@@ -88,6 +88,9 @@ timeouts! {
     /// How long silent hosts are waited for if most hosts are silent, or if they hold the last
     /// copy of a rank's state.
     outage, "outage_s" = 15_000;
+    /// How long after a SIGTERM the scheduler kills a host. Its group leaves in time for that, even
+    /// if no spare is ready to take over.
+    notice, "notice_s" = 30_000;
     /// A clean stop gives up its last checkpoint when that has made no progress for this long.
     final_save, "final_save_s" = 120_000;
     /// Before a rollback, the run waits this long for an absent host that has a stored sum or a newer
@@ -147,9 +150,7 @@ impl Timeouts {
     pub const RESTORE_WAIT: Duration = Duration::from_secs(1);
     /// A new host is refused if another host of its name still sends heartbeats after this long.
     pub const DUPLICATE_NAME: Duration = Duration::from_secs(8);
-    /// How long after a SIGTERM schedulers usually kill a host.
-    pub const SIGTERM_NOTICE: Duration = Duration::from_secs(30);
-    /// For how much of that the host is kept for the sake of its disk.
+    /// How long a host that has had a SIGTERM is kept for the sake of its disk.
     pub const SIGTERM_WAIT_MAX: Duration = Duration::from_secs(10);
     /// How long a slot is kept for a process that starts over in order to fit it.
     pub const RESTART_WAIT_MAX: Duration = Duration::from_secs(60);

@@ -105,10 +105,15 @@ pub(crate) fn evict_stragglers(
 /// Takes out the groups whose hosts have had a SIGTERM, and might be killed during the next step or
 /// before their disks are emptied. Their replacements go on preparing without them.
 pub(crate) fn release_before_kill(view: View, membership: &mut Membership) {
-    let needed = view.timing().step.get() * 3 / 2 + Timeouts::SIGTERM_WAIT_MAX;
+    let step = view.timing().step.get();
+    // A replacement gets a whole step before the disk counts.
+    let is_due = |waited: Duration| {
+        let for_disk = Timeouts::SIGTERM_WAIT_MAX * u32::from(waited > step);
+        waited + step * 5 / 4 + for_disk > view.timeouts().notice
+    };
     for host in view.signalled().filter(|&it| view.is_leaving(it)) {
         if let Some(slot) = view.run_state.assignments().host(host).slot()
-            && view.now + needed > view.session(host).staying_at + Timeouts::SIGTERM_NOTICE
+            && is_due(view.now.saturating_sub(view.session(host).staying_at))
             && membership.moves.iter().all(|to| to.slot != slot)
             && membership.participants.len() > view.quorum()
         {
