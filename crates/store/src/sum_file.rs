@@ -33,6 +33,8 @@ pub struct OpenFile {
     block_bytes_max: u32,
     /// The latest slots, which the file does not have yet.
     run: Run,
+    /// Where the last block ends, which may be before its slot does.
+    end: u64,
     /// By block. A block that is written again replaces its checksum.
     checksums: BTreeMap<u32, u32>,
     unsynced_bytes: usize,
@@ -52,6 +54,7 @@ impl OpenFile {
             file,
             block_bytes_max,
             run,
+            end: 0,
             checksums,
             unsynced_bytes: 0,
             is_name_synced: false,
@@ -73,6 +76,7 @@ impl OpenFile {
         // The trainer may be writing to an early block again, so only the copy can be relied on.
         let checksum = checksum(self.name, block, copy);
         header.copy_from_slice([bytes.len() as u32, checksum].map(u32::to_le_bytes).as_flattened());
+        self.end = self.end.max(offset + (HEADER_BYTES + bytes.len()) as u64);
         self.checksums.insert(block, checksum);
         self.unsynced_bytes += bytes.len();
         Ok(())
@@ -99,7 +103,8 @@ impl OpenFile {
         let checksum = self.checksums.values().fold(0u32, |sum, it| sum.wrapping_add(*it));
         let fields = [self.checksums.len() as u32, self.block_bytes_max, checksum];
         let trailer = [fields.map(u32::to_le_bytes).as_flattened(), &END_MARK].concat();
-        self.file.write_all_at(&trailer, self.file.metadata()?.len())?;
+        self.file.write_all_at(&trailer, self.end)?;
+        self.file.set_len(self.end + trailer.len() as u64)?;
         self.unsynced_bytes += trailer.len();
         self.sync(folder)?;
         // A sum is hardly ever read, so its pages should not push others out of the cache.
