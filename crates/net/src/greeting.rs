@@ -143,7 +143,7 @@ impl Purpose {
             | Self::Relay(_) => Priority::Control,
             Self::Lane(_) => Priority::Lane,
             Self::Bulk(_) => Priority::Resync,
-            Self::Shards => Priority::Bulk,
+            Self::Shards => Priority::Shard,
             Self::Inspect | Self::Stacks => Priority::Exempt,
         }
     }

@@ -176,6 +176,11 @@ impl Network {
         self.0.pacer.set_exchanging(is_exchanging);
     }
 
+    /// Says that the trainer is exchanging gradients over sockets of its own.
+    pub fn note_reduced_bucket(&self) {
+        self.0.pacer.note_reduced_bucket();
+    }
+
     /// Waits until the link's cap allows this many bytes of bulk traffic. It is for bytes that
     /// bypass this crate, such as an upload to the object store.
     pub async fn admit_bulk(&self, mut bytes: usize) {

@@ -7,6 +7,9 @@
 //! Bulk traffic costs nothing between two exchanges, so it waits for that gap. If the gaps are
 //! shorter than the exchanges, a joiner's chunks get the priority of gradients instead: they delay
 //! the survivors equally whenever they are sent, and a group is out until they have been.
+//!
+//! PyTorch also sends during its backward pass, over sockets of its own. If that keeps the link full,
+//! the second copy of a shard waits for the forward passes.
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -16,7 +19,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout_at},
 };
 
 const QUANTUM_BYTES_MIN: usize = 1 << 10;
@@ -29,6 +32,9 @@ const IDLE: Duration = Duration::from_millis(2);
 /// Bulk that has to yield still gets a quantum this often, so that it never starves. That
 /// costs gradients about 4% of the link.
 const TRICKLE: Duration = Duration::from_millis(25);
+/// A trainer that has reduced no bucket for this long no longer counts as sending. A shard waits no
+/// longer than this for each quantum.
+const LULL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Priority {
@@ -40,6 +46,8 @@ pub(crate) enum Priority {
     /// Yields like [`Self::Bulk`] if the gaps between exchanges are long, and otherwise competes
     /// like [`Self::Lane`].
     Resync,
+    /// As [`Self::Bulk`], and it also yields to a trainer that fills the link.
+    Shard,
     Bulk,
 }
 
@@ -58,6 +66,8 @@ struct Link {
     free_at: Instant,
     used_at: Instant,
     duty_cycle: DutyCycle,
+    /// Until when the trainer is taken to fill the link.
+    full_until: Instant,
 }
 
 /// How the node's time divides between exchanges and the gaps between them.
@@ -134,7 +144,13 @@ impl Drop for Counted<'_> {
 impl Pacer {
     pub fn new() -> Self {
         let now = Instant::now();
-        let link = Link { mbit: 0, free_at: now, used_at: now, duty_cycle: DutyCycle::new(now) };
+        let link = Link {
+            mbit: 0,
+            free_at: now,
+            used_at: now,
+            duty_cycle: DutyCycle::new(now),
+            full_until: now,
+        };
         Self {
             link: Mutex::new(link),
             lane_turn: Default::default(),
@@ -151,7 +167,16 @@ impl Pacer {
     pub fn set_exchanging(&self, is_exchanging: bool) {
         self.link.lock().duty_cycle.note(Instant::now(), is_exchanging);
         if !is_exchanging {
+            self.link.lock().full_until = Instant::now();
             self.bulk_released.notify_waiters();
+        }
+    }
+
+    pub fn note_reduced_bucket(&self) {
+        let mut link = self.link.lock();
+        // A link with room to spare has sent nearly all when the pass ends.
+        if link.duty_cycle.exchanges > link.duty_cycle.gaps / 8 {
+            link.full_until = Instant::now() + LULL;
         }
     }
 
@@ -168,6 +193,14 @@ impl Pacer {
                 self.admit_lane(wanted).await
             }
             Priority::Resync | Priority::Bulk => self.admit_bulk(wanted).await,
+            Priority::Shard => {
+                let (released, full_until) =
+                    (self.bulk_released.notified(), self.link.lock().full_until);
+                if Instant::now() < full_until {
+                    let _ = timeout_at(full_until, released).await;
+                }
+                self.admit_bulk(wanted).await
+            }
         }
     }
 
@@ -303,6 +336,30 @@ mod tests {
             send(&pacer, Priority::Lane, 10_000_000),
         );
         assert!(resync < 0.21, "{resync}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_shard_waits_for_the_end_of_a_backward_pass_only_if_that_fills_the_link() {
+        let ms = |it| tokio::time::sleep(Duration::from_millis(it));
+        for (tail_ms, expected_s) in [(20, 0.0), (300, 0.5)] {
+            let pacer = Pacer::new();
+            ms(500).await;
+            pacer.set_exchanging(true);
+            ms(tail_ms).await;
+            pacer.set_exchanging(false);
+            let pass = async {
+                for _ in 0..10 {
+                    pacer.note_reduced_bucket();
+                    ms(50).await;
+                }
+                pacer.set_exchanging(false);
+            };
+            let ((), took) = tokio::join!(pass, send(&pacer, Priority::Shard, 10_000_000));
+            assert!((took - expected_s).abs() < 0.02, "{tail_ms}: {took}");
+            // A pass that ends in no exchange.
+            pacer.note_reduced_bucket();
+            assert!(send(&pacer, Priority::Shard, 10_000_000).await < 1.1 * LULL.as_secs_f64());
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,6 +1,6 @@
 //! Lets the disk store a sum, and a standby fetch it, while the trainer is still reducing the rest.
 //!
-//! The trainer offers each bucket as soon as it is reduced, and this module copies out the blocks
+//! The trainer offers each bucket as soon as it is reduced, and this module picks out the blocks
 //! that the host wants. They are only guesses, which the host compares with the final sum. So a
 //! wrong or missing offer costs time, and nothing else.
 
@@ -43,23 +43,32 @@ impl<For: Copy> EarlyBlocks<For> {
     }
 
     /// Takes the bytes of a round's sum from `offset` on, and returns the blocks that they
-    /// complete.
-    pub fn offer(&self, round: Round, offset: usize, bytes: &[u8]) -> Vec<(For, u32, Bytes)> {
+    /// complete. A block that lies in one bucket shares its memory, which the trainer may overwrite.
+    pub fn offer(&self, round: Round, offset: usize, bytes: &Bytes) -> Vec<(For, u32, Bytes)> {
         let mut wanted = self.0.lock();
         let Some((_, purpose, blocks)) = wanted.as_mut().filter(|it| it.0 == round) else {
             return Vec::new();
         };
-        let completes = |it: &mut Partial| {
+        let mut complete = Vec::new();
+        blocks.retain_mut(|it| {
             let (start, end) = (it.range.start.max(offset), it.range.end.min(offset + bytes.len()));
-            if start < end {
-                it.bytes.resize(it.range.len(), 0);
-                it.bytes[start - it.range.start..end - it.range.start]
-                    .copy_from_slice(&bytes[start - offset..end - offset]);
-                it.missing_bytes = it.missing_bytes.saturating_sub(end - start);
+            if start >= end {
+                return true;
             }
-            it.missing_bytes == 0
-        };
-        blocks.extract_if(.., completes).map(|it| (*purpose, it.block, it.bytes.into())).collect()
+            let mut part = bytes.slice(start - offset..end - offset);
+            if part.len() < it.range.len() {
+                it.bytes.resize(it.range.len(), 0);
+                it.bytes[start - it.range.start..end - it.range.start].copy_from_slice(&part);
+                it.missing_bytes = it.missing_bytes.saturating_sub(part.len());
+                if it.missing_bytes > 0 {
+                    return true;
+                }
+                part = std::mem::take(&mut it.bytes).into();
+            }
+            complete.push((*purpose, it.block, part));
+            false
+        });
+        complete
     }
 }
 
@@ -75,8 +84,8 @@ mod tests {
         let (early, file) =
             (EarlyBlocks::default(), SumFile { step, generation, rank: Rank(0), stripe });
         early.want((generation, step), file, &[(1, 2..4), (3, 6..8)]);
-        assert_eq!(early.offer((generation, Step(4)), 0, b"????????"), []);
-        assert_eq!(early.offer((generation, step), 3, b"defgh"), [(file, 3, "gh".into())]);
-        assert_eq!(early.offer((generation, step), 0, b"abc"), [(file, 1, "cd".into())]);
+        assert_eq!(early.offer((generation, Step(4)), 0, &"????????".into()), []);
+        assert_eq!(early.offer((generation, step), 3, &"defgh".into()), [(file, 3, "gh".into())]);
+        assert_eq!(early.offer((generation, step), 0, &"abc".into()), [(file, 1, "cd".into())]);
     }
 }

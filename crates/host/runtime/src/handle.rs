@@ -90,12 +90,15 @@ impl Host {
     }
 
     /// Shows the host a part of a round's sum before the exchange has ended, so that the host can
-    /// begin to store it. The bytes may still turn out wrong, and need not outlive the call.
-    pub fn offer_sum(&self, round: (Generation, Step), offset: usize, bytes: &[u8]) {
+    /// begin to store it. The bytes may still turn out wrong, and be overwritten.
+    pub fn offer_sum(&self, round: (Generation, Step), offset: usize, bytes: &bytes::Bytes) {
+        self.handle.network.note_reduced_bucket();
         for (file, block, bytes) in self.task_queue.early_blocks.offer(round, offset, bytes) {
             self.tell(Local::Event(Event::EarlyBlock(file, block, bytes)));
         }
         for ((), block, bytes) in self.task_queue.blocks_for_standbys.offer(round, offset, bytes) {
+            // The host compares what it has sent with the final sum, so this must stay as it is.
+            let bytes = bytes.to_vec().into();
             self.tell(Local::Event(Event::ReducedBlock(round, block, bytes)));
         }
     }

@@ -207,7 +207,7 @@ impl Host {
         let round = (Generation(round.1), Step(round.2));
         let host = self.running.lock().clone();
         if let Some(host) = host {
-            py.detach(move || host.offer_sum(round, offset, bucket.as_ref()));
+            py.detach(move || host.offer_sum(round, offset, &bytes::Bytes::from_owner(bucket)));
         }
     }
 

@@ -41,6 +41,7 @@ impl FromPyObject<'_, '_> for Memory {
 impl AsRef<[u8]> for Memory {
     fn as_ref(&self) -> &[u8] {
         // SAFETY: the range is pinned, and the package writes to no memory that it has handed over.
+        // A bucket that is reduced again is the exception. Its bytes are only copied and hashed.
         unsafe { slice::from_raw_parts(self.start.as_ptr(), self.length) }
     }
 }

@@ -64,6 +64,7 @@ pub(crate) struct Setup {
 pub(crate) struct RuntimeHandle {
     pub peer: Peer,
     pub hooks: Hooks,
+    pub network: Network,
     pub shortcut: Shortcut,
 }
 
@@ -162,8 +163,8 @@ impl Runtime {
     }
 
     pub fn handle(&self) -> RuntimeHandle {
-        let Context { peer, hooks, .. } = lock(&self.driver).context.clone();
-        RuntimeHandle { peer, hooks, shortcut: Shortcut::new(&self.driver) }
+        let Context { peer, hooks, network, .. } = lock(&self.driver).context.clone();
+        RuntimeHandle { peer, hooks, network, shortcut: Shortcut::new(&self.driver) }
     }
 
     pub async fn run(mut self) {
