@@ -2,6 +2,7 @@
 
 import copy
 import pickle
+import platform
 import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -15,7 +16,7 @@ import workload
 from spareline._native import Done, GroupMembers, Sum, Task
 from spareline.state.settings import SettingsHistory
 from spareline.state.state import State
-from spareline.training import prepared
+from spareline.training import one_pass, prepared
 from spareline.training.metrics import Metrics, MetricsFormat
 from spareline.training.setup import Setup
 from spareline.training.trainer import Trainer
@@ -53,6 +54,21 @@ def small_batches(monkeypatch) -> Iterator[None]:
     torch.set_num_threads(1)
     yield
     torch.set_num_threads(threads)
+
+
+@pytest.fixture(params=["in one pass", "in batches"])
+def each_way(request, monkeypatch) -> None:
+    if request.param == "in batches":
+        monkeypatch.setattr(prepared, "tensors_for", lambda *_: None)
+
+
+@pytest.fixture
+def passes(monkeypatch) -> list[one_pass.OnePass]:
+    if platform.machine() != "x86_64" or torch.backends.cpu.get_cpu_capability() == "DEFAULT":
+        pytest.skip("the pass rounds as PyTorch's kernels for AVX2 do")
+    seen, step = [], one_pass.OnePass.step
+    monkeypatch.setattr(one_pass.OnePass, "step", lambda it, *a: seen.append(it) or step(it, *a))
+    return seen
 
 
 class Host:
@@ -147,6 +163,7 @@ def test_each_optimizer_gets_the_bits_of_its_own_step(tmp_path, device, runs, na
 
 @pytest.mark.parametrize("threads", [2, 3])
 @pytest.mark.parametrize("name", ["adam-each", "adamw-fused", "rmsprop-each"])
+@pytest.mark.usefixtures("each_way")
 def test_the_bits_are_the_same_on_several_threads(tmp_path, monkeypatch, runs, name, threads):
     monkeypatch.setattr(prepared, "_BATCH_FLOATS", 1 << 15)
     torch.set_num_threads(threads)
@@ -154,6 +171,47 @@ def test_the_bits_are_the_same_on_several_threads(tmp_path, monkeypatch, runs, n
     for _ in range(3):
         host.take_step()
     assert len(runs) == 2
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+@pytest.mark.parametrize("form", [{}, {"foreach": True}, {"fused": True}])
+@pytest.mark.parametrize(
+    "build",
+    [
+        optim.AdamW,
+        optim.Adam,
+        partial(optim.Adam, betas=(0.3, 0.5), **DECAY),
+        partial(optim.AdamW, lr=1, betas=(0.0, 0.95), eps=0.1, weight_decay=0),
+    ],
+)
+def test_adam_takes_one_pass_over_tensors_of_any_size(tmp_path, passes, build, form, threads: int):
+    torch.set_num_threads(threads)
+    shapes = [*SHAPES, (0,), (31,), (256,), (1 << 16,), (600_011,)]
+    host = Host(tmp_path, partial(build, **form), shapes=shapes)
+    for unreached in [], [2, 11], [], []:
+        written = host.model[0]._version
+        host.take_step(unreached=unreached)
+        assert host.model[0]._version > written or not passes
+    assert len(passes) == 3
+
+
+@pytest.mark.parametrize("change", [{"maximize": True}, {"eps": torch.tensor(0.1)}])
+def test_a_setting_that_the_pass_lacks_sends_adam_back_to_pytorch(tmp_path, passes, runs, change):
+    host = Host(tmp_path)
+    for step in range(5):
+        for optimizer in (host.optimizer, host.plain_optimizer) * (step == 3):
+            optimizer.param_groups[0].update(change)
+            host.trainer.known.refresh()
+        host.take_step()
+    assert (len(passes), len(runs)) == (2, 4)
+
+
+def test_a_pytorch_that_rounds_otherwise_keeps_its_own_bits(tmp_path, monkeypatch, passes, runs):
+    monkeypatch.setattr(torch.Tensor, "lerp_", lambda it, to, by: it.mul_(1 - by).add_(to * by))
+    host = Host(tmp_path)
+    for _ in range(3):
+        host.take_step()
+    assert (len(passes), len(runs)) == (0, 2)
 
 
 def test_a_sum_is_divided_before_it_is_clipped(tmp_path, runs):
@@ -167,6 +225,7 @@ def test_a_sum_is_divided_before_it_is_clipped(tmp_path, runs):
 
 
 @pytest.mark.parametrize("moved", ["weights", "a moment", "an entry"])
+@pytest.mark.usefixtures("each_way")
 def test_a_tensor_that_the_loop_has_moved_is_updated_where_it_now_is(tmp_path, device, runs, moved):
     host = Host(tmp_path, device=device)
     for step in range(5):
@@ -246,6 +305,7 @@ def test_a_hook_that_comes_late_sees_the_clipped_gradients(tmp_path, runs):
 
 @pytest.mark.parametrize("key", [None, "exp_avg", "step"])
 @pytest.mark.parametrize("element", [0, -1])
+@pytest.mark.usefixtures("each_way")
 def test_a_flip_after_the_vote_shows_in_any_batch(tmp_path, device, runs, key, element: int):
     host = Host(tmp_path, device=device)
     host.take_step()
@@ -256,6 +316,7 @@ def test_a_flip_after_the_vote_shows_in_any_batch(tmp_path, device, runs, key, e
     assert host.trainer.commit is None and len(runs) == 1
 
 
+@pytest.mark.usefixtures("each_way")
 def test_the_digest_before_an_update_covers_the_tensors_that_it_leaves_alone(tmp_path, runs):
     host = Host(tmp_path)
     host.take_step(unreached=[4])

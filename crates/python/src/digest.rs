@@ -35,64 +35,85 @@ fn digest<const WIDTH: usize>(key: u64, bytes: &[u8]) -> u64 {
         // SAFETY: the processor has AVX2.
         return unsafe { x86::with_avx2::<WIDTH>(key, bytes) };
     }
-    weighted_sum::<WIDTH, 8>(key, bytes, |_| {})
+    weighted_sum::<WIDTH, 8>(key, bytes)
 }
 
 /// Each form has four vectors of running sums, so that no addition waits for the one before it.
 #[cfg(target_arch = "x86_64")]
 mod x86 {
-    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-
     use super::weighted_sum;
-
-    const LINE_BYTES: usize = 64;
-    const PAGE_BYTES: usize = 4096;
 
     #[target_feature(enable = "avx512f")]
     pub fn with_avx512<const WIDTH: usize>(key: u64, bytes: &[u8]) -> u64 {
-        weighted_sum::<WIDTH, 32>(key, bytes, |row| read_ahead(row))
+        weighted_sum::<WIDTH, 32>(key, bytes)
     }
 
     #[target_feature(enable = "avx2")]
     pub fn with_avx2<const WIDTH: usize>(key: u64, bytes: &[u8]) -> u64 {
-        weighted_sum::<WIDTH, 16>(key, bytes, |row| read_ahead(row))
-    }
-
-    /// The processor's own prefetcher stops at the end of a page.
-    #[inline]
-    #[target_feature(enable = "sse")]
-    fn read_ahead(row: &[u8]) {
-        for line in row.chunks(LINE_BYTES) {
-            _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().wrapping_add(PAGE_BYTES).cast());
-        }
+        weighted_sum::<WIDTH, 16>(key, bytes)
     }
 }
 
 #[inline(always)]
-fn weighted_sum<const WIDTH: usize, const LANES: usize>(
-    key: u64,
-    bytes: &[u8],
-    read_ahead: impl Fn(&[u8]),
-) -> u64 {
+fn weighted_sum<const WIDTH: usize, const LANES: usize>(key: u64, bytes: &[u8]) -> u64 {
     let (words, _) = bytes.as_chunks::<WIDTH>();
     let (rows, rest) = words.as_chunks::<LANES>();
-    // Multiplying 64-bit lanes is slow. But as in Fletcher's checksum, adding up the running sums
-    // weights each word by the number of rows from it to the end.
-    let (mut sums, mut sums_of_sums) = ([0u64; LANES], [0u64; LANES]);
+    let mut running = Running::new();
     for row in rows {
         read_ahead(row.as_flattened());
-        for lane in 0..LANES {
-            sums[lane] = sums[lane].wrapping_add(extend(row[lane]));
-            sums_of_sums[lane] = sums_of_sums[lane].wrapping_add(sums[lane]);
-        }
+        running.add(row);
     }
     let weight = |i: usize| key.wrapping_add(2 * (rows.len() * LANES + i) as u64);
-    let lanes = (0..LANES).map(|lane| {
-        let excess = sums_of_sums[lane].wrapping_mul(2 * LANES as u64);
-        sums[lane].wrapping_mul(weight(lane)).wrapping_sub(excess)
-    });
     let tail = rest.iter().enumerate().map(|(i, &word)| extend(word).wrapping_mul(weight(i)));
-    lanes.chain(tail).fold(0, u64::wrapping_add)
+    tail.fold(running.digest(key, rows.len() * LANES), u64::wrapping_add)
+}
+
+/// The digest of consecutive rows of words, while it is taken.
+///
+/// Multiplying 64-bit lanes is slow. But as in Fletcher's checksum, adding up the running sums
+/// weights each word by the number of rows from it to the end.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+pub(crate) struct Running<const LANES: usize> {
+    sums: [u64; LANES],
+    sums_of_sums: [u64; LANES],
+}
+
+impl<const LANES: usize> Running<LANES> {
+    pub fn new() -> Self {
+        Self { sums: [0; LANES], sums_of_sums: [0; LANES] }
+    }
+
+    #[inline(always)]
+    pub fn add<const WIDTH: usize>(&mut self, row: &[[u8; WIDTH]; LANES]) {
+        for (lane, &word) in row.iter().enumerate() {
+            self.sums[lane] = self.sums[lane].wrapping_add(extend(word));
+            self.sums_of_sums[lane] = self.sums_of_sums[lane].wrapping_add(self.sums[lane]);
+        }
+    }
+
+    /// `end` is the index in the tensor of the word that follows the last row.
+    #[inline(never)]
+    pub fn digest(&self, key: u64, end: usize) -> u64 {
+        let lanes = (0..LANES).map(|lane| {
+            let weight = key.wrapping_add(2 * (end + lane) as u64);
+            let excess = self.sums_of_sums[lane].wrapping_mul(2 * LANES as u64);
+            self.sums[lane].wrapping_mul(weight).wrapping_sub(excess)
+        });
+        lanes.fold(0, u64::wrapping_add)
+    }
+}
+
+/// Asks for the bytes a page further on. The processor's own prefetcher stops at the end of a page.
+#[inline(always)]
+#[allow(unused_variables)]
+pub(crate) fn read_ahead(row: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for line in row.chunks(64) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // SAFETY: every x86-64 has SSE, and any address may be prefetched.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().wrapping_add(4096).cast()) };
+    }
 }
 
 fn extend<const WIDTH: usize>(word: [u8; WIDTH]) -> u64 {
@@ -114,8 +135,8 @@ mod tests {
             let term = |(&word, i): (&i16, u64)| (word as u64).wrapping_mul(key.wrapping_add(2 * i));
             let expected = words.iter().zip(0..).map(term).fold(0, u64::wrapping_add);
             prop_assert_eq!(digest::<2>(key, &bytes), expected);
-            prop_assert_eq!(weighted_sum::<2, 16>(key, &bytes, |_| {}), expected);
-            prop_assert_eq!(weighted_sum::<2, 8>(key, &bytes, |_| {}), expected);
+            prop_assert_eq!(weighted_sum::<2, 16>(key, &bytes), expected);
+            prop_assert_eq!(weighted_sum::<2, 8>(key, &bytes), expected);
         }
     }
 

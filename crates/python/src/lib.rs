@@ -5,6 +5,7 @@
 
 #![warn(missing_docs)]
 
+pub mod adam;
 // A test program cannot link to the interpreter that the bindings call.
 #[cfg(all(feature = "bindings", not(test)))]
 mod bindings;

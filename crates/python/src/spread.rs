@@ -22,11 +22,21 @@ pub fn spread<Piece, Output: Send>(
     pieces: impl Iterator<Item = Piece> + Send,
     work: impl Fn(Piece) -> Output + Sync,
 ) -> Vec<Output> {
+    spread_over(*THREADS, size_bytes, pieces, work)
+}
+
+/// The same on up to this many threads.
+pub fn spread_over<Piece, Output: Send>(
+    threads: usize,
+    size_bytes: usize,
+    pieces: impl Iterator<Item = Piece> + Send,
+    work: impl Fn(Piece) -> Output + Sync,
+) -> Vec<Output> {
     let pieces = Mutex::new(pieces);
     let drain = || std::iter::from_fn(|| pieces.lock().next()).map(&work).collect::<Vec<_>>();
     thread::scope(|scope| {
         // If a thread cannot start, the others do its part.
-        let helpers: Vec<_> = (1..THREADS.min(size_bytes / THREAD_BYTES_MIN))
+        let helpers: Vec<_> = (1..threads.min(size_bytes / THREAD_BYTES_MIN))
             .filter_map(|_| thread::Builder::new().spawn_scoped(scope, drain).ok())
             .collect();
         let mut outputs = drain();

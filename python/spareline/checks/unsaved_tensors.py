@@ -15,7 +15,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from spareline import torch_compat
+from spareline import _native, torch_compat
 from spareline.heuristics import Check
 from spareline.layout import is_sharded, local
 from spareline.state.model import is_excluded
@@ -72,11 +72,8 @@ class _Changes:
 
 def find_instances(*bases: type) -> list[list[Any]]:
     """For each class, all of its objects in this process."""
-    everything = gc.get_objects()
-    # `isinstance` would run the code of proxies, and is much slower.
-    kinds = {kind for kind in set(map(type, everything)) if issubclass(kind, bases)}
-    found = [each for each in everything if type(each) in kinds]
-    return [[each for each in found if issubclass(type(each), base)] for base in bases]
+    found = _native.instances(gc.get_objects(), bases)
+    return [_native.instances(found, [base]) for base in bases]
 
 
 class UnsavedTensors:

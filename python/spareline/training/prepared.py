@@ -9,11 +9,13 @@ another. So clipping, the digests and an unfused optimizer's many operators read
     digest before ─► clip a copy of the gradient ─► the optimizer ─► digest after
 
 The gradients are only read there, because the disk and the standbys are still reading that sum.
+The usual case on a CPU, Adam in float32, needs no batches: see `one_pass`.
 """
 
 import inspect
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from functools import partial
 from itertools import accumulate, compress, count, pairwise
 from typing import Any, NamedTuple
 
@@ -25,6 +27,7 @@ from spareline import _native, torch_compat
 from spareline.layout import local, local_piece, local_pieces
 from spareline.state import digest
 from spareline.state.state import State
+from spareline.training.one_pass import OnePass, tensors_for
 
 # An element's update depends on no other element, so a tensor may be cut anywhere.
 _ELEMENTWISE = (
@@ -123,7 +126,12 @@ class PreparedUpdate:
     """Holds for as long as the optimizers keep their tensors, and those keep their memory."""
 
     def __init__(
-        self, optimizers: Sequence[Optimizer], parameters: Sequence[Tensor], state: State
+        self,
+        optimizers: Sequence[Optimizer],
+        parameters: Sequence[Tensor],
+        state: State,
+        *,
+        uses_one_pass: bool,
     ) -> None:
         self._optimizers, self._is_on_cpu = optimizers, state.device.type == "cpu"
         self._threads = torch.get_num_threads()
@@ -136,8 +144,13 @@ class PreparedUpdate:
         #: Each piece advances a count of steps of its own. All but a parameter's last have copies.
         self._copied_counts: list[Tensor] = []
         self._counts: list[Tensor] = []
+        #: The parameters whose writes no operator of PyTorch's counts.
+        self._uncounted = [each for each in parameters if local_piece(each) is not each]
+        self._uses_one_pass = uses_one_pass
+        #: By the optimizer and the group's place in it. No piece has their tensors.
+        self._passes: dict[tuple[Optimizer, int], OnePass] = {}
         groups = [
-            [list(self._join(self._cut_group(each, group))) for group in each.param_groups]
+            [list(self._join(self._cut_group(each, nth))) for nth in range(len(each.param_groups))]
             for each in optimizers
         ]
         scratch = None
@@ -152,7 +165,6 @@ class PreparedUpdate:
             weights = digest.words_of(it for it in left if it.name in state.parameters)
             moments = digest.words_of(it for it in left if it.name not in state.parameters)
             self._words.append((weights, moments))
-        self._wrappers = [each for each in parameters if local_piece(each) is not each]
         kinds = ((number, each.dtype) for number, each in enumerate(parameters))
         self._other_types = {number: kind for number, kind in kinds if kind != torch.float32}
 
@@ -171,17 +183,29 @@ class PreparedUpdate:
         """`flags` says which parameters have a gradient."""
         return not any(flags[number] for number in self._without_state)
 
+    def has_torchs_bits(self) -> bool:
+        """For the next step, with the optimizers' present settings."""
+        for (optimizer, nth), one_pass in self._passes.items():
+            group = optimizer.param_groups[nth]
+            if not one_pass.agrees(group, partial(_step_others, optimizer, group)):
+                return False
+        return True
+
     def run(
         self, gradients: Sequence[Tensor], flags: Sequence[float], factor: Tensor | None
     ) -> Digests:
         """Steps on the gradients times `factor`. The digests are 0 unless it `takes_digests`."""
         if factor is not None and not self._is_on_cpu:
             torch_compat.foreach_mul_(list(gradients), float(factor) if factor.is_cpu else factor)
+        digests = [
+            one_pass.step(optimizer.param_groups[nth], gradients, flags, factor)
+            for (optimizer, nth), one_pass in self._passes.items()
+        ]
         sweep, numbers = _native.Sweep(self._words), count()
         if self._counts:
             torch_compat.foreach_copy_(self._copied_counts, self._counts)
         for optimizer, groups in zip(self._optimizers, self._batches, strict=True):
-            with _twin_of(optimizer) as twin:
+            with _stepping(optimizer) as twin:
                 for group, batches in zip(optimizer.param_groups, groups, strict=True):
                     # Some of the `foreach` forms use the gradients as scratch memory.
                     must_copy = self._is_on_cpu and (factor is not None or group.get("foreach"))
@@ -191,19 +215,26 @@ class PreparedUpdate:
                         own = batch.scaled_copies(own, factor) if must_copy else own
                         batch.step(twin, group, own, flags)
         # A cache of the weights in another type may go by this count.
-        torch.autograd.graph.increment_version(self._wrappers)
+        torch.autograd.graph.increment_version(self._uncounted)
         sweep.reach(next(numbers))
-        return Digests(*sweep.end())
+        return Digests(*map(sum, zip(sweep.end(), *digests, strict=True)))
 
-    def _cut_group(self, optimizer: Optimizer, group: Mapping[str, Any]) -> Iterator[_Piece]:
+    def _cut_group(self, optimizer: Optimizer, nth: int) -> Iterator[_Piece]:
+        """Also makes the group's `OnePass`."""
         may_cut = self._is_on_cpu and type(optimizer) in _ELEMENTWISE
+        group, in_one_pass = optimizer.param_groups[nth], {}
         for parameter in sorted(group["params"], key=lambda each: str(each.dtype)):
             if (number := self._numbers.get(id(parameter))) is None:
                 continue
-            if _is_complete(held := optimizer.state.get(parameter, {}), optimizer, group):
-                yield from self._cut(number, parameter, held, may_cut=may_cut)
-            else:
+            if not _is_complete(held := optimizer.state.get(parameter, {}), optimizer, group):
                 self._without_state.append(number)
+            elif self._uses_one_pass and (tensors := tensors_for(optimizer, parameter, held)):
+                in_one_pass[number] = [self._left.pop(id(each)) for each in tensors]
+                self._uncounted.append(local_piece(parameter))
+            else:
+                yield from self._cut(number, parameter, held, may_cut=may_cut)
+        if in_one_pass:
+            self._passes[optimizer, nth] = OnePass(in_one_pass)
 
     def _cut(
         self, number: int, parameter: Tensor, held: Mapping[str, Tensor], *, may_cut: bool
@@ -252,6 +283,7 @@ class Preparation:
 
     def __init__(self, optimizers: Sequence[Optimizer], state: State) -> None:
         self._optimizers, self._state = optimizers, state
+        self._uses_one_pass = True
         self.forget()
 
     def forget(self) -> None:
@@ -268,9 +300,16 @@ class Preparation:
         if (now := (memory, kinds, torch.get_num_threads())) != self._made_for:
             self._made_for, self._update = now, None
             if memory is not None and self._is_possible(parameters):
-                with torch.inference_mode(False):
-                    self._update = PreparedUpdate(self._optimizers, parameters, self._state)
+                self._update = self._make(parameters)
+        if self._update is not None and not self._update.has_torchs_bits():
+            self._uses_one_pass = False
+            self._update = self._make(parameters)
         return self._update
+
+    @torch.inference_mode(False)
+    def _make(self, parameters: Sequence[Tensor]) -> PreparedUpdate:
+        optimizers, uses_one_pass = self._optimizers, self._uses_one_pass
+        return PreparedUpdate(optimizers, parameters, self._state, uses_one_pass=uses_one_pass)
 
     def _is_possible(self, parameters: Sequence[Tensor]) -> bool:
         tensors = self._state.trained.values()
@@ -291,15 +330,29 @@ class Preparation:
         )
 
 
+def _twin_of(optimizer: Optimizer) -> Any:
+    """It has the same settings and no hooks."""
+    twin = object.__new__(type(optimizer))
+    vars(twin).update(vars(optimizer), step=inspect.unwrap(type(optimizer).step))
+    return twin
+
+
 @contextmanager
-def _twin_of(optimizer: Optimizer) -> Iterator[Optimizer]:
-    """It has the same settings and no hooks. The block counts as a step of the original."""
-    kind = type(optimizer)
-    twin = object.__new__(kind)
-    vars(twin).update(vars(optimizer), step=inspect.unwrap(kind.step))
-    with torch.no_grad(), torch.profiler.record_function(f"Optimizer.step#{kind.__name__}.step"):
-        yield twin
+def _stepping(optimizer: Optimizer) -> Iterator[Any]:
+    """Gives its twin. The block counts as a step of the original."""
+    name = f"Optimizer.step#{type(optimizer).__name__}.step"
+    with torch.no_grad(), torch.profiler.record_function(name):
+        yield _twin_of(optimizer)
     torch_compat.note_step(optimizer)
+
+
+def _step_others(
+    optimizer: Optimizer, group: dict[str, Any], states: dict[Tensor, dict[str, Tensor]]
+) -> None:
+    twin = _twin_of(optimizer)
+    twin.state, twin.param_groups = states, [group | {"params": list(states)}]
+    with torch.no_grad():
+        twin.step(twin)
 
 
 def _is_complete(held: Mapping[str, Any], optimizer: Optimizer, group: Mapping[str, Any]) -> bool:

@@ -1,11 +1,11 @@
-//! Shows which of many dicts hold other objects than before, in a few nanoseconds for each item.
+//! Looks at many Python objects by their addresses alone, in a few nanoseconds for each.
 
 use std::ptr::null_mut;
 
 use pyo3::{
     ffi,
     prelude::*,
-    types::{PyDict, PyList},
+    types::{PyDict, PyList, PyType},
 };
 
 /// Of a longer collection inside a table, such as a vocabulary, only so many items count.
@@ -22,6 +22,21 @@ pub fn hash_identities(tables: &Bound<'_, PyList>, is_deep: bool) -> PyResult<Ve
         Ok(unsafe { add_dict(0, table.as_ptr(), isize::MAX, is_deep) })
     };
     tables.iter().map(hash_of).collect()
+}
+
+/// Those of the `objects` whose class is a subclass of one of the `bases`. No code of theirs runs.
+#[pyfunction]
+pub fn instances<'py>(
+    objects: &Bound<'py, PyList>,
+    bases: Vec<Bound<'py, PyType>>,
+) -> Vec<Bound<'py, PyAny>> {
+    let is_instance = |object: &Bound<'_, PyAny>| {
+        // SAFETY: both are types, which their instance and `bases` keep alive.
+        bases.iter().any(
+            |base| unsafe { ffi::PyType_IsSubtype(object.get_type_ptr(), base.as_type_ptr()) } != 0,
+        )
+    };
+    objects.iter().filter(is_instance).collect()
 }
 
 /// Takes a dict, and Python's lock. It calls no Python code, so the borrowed items stay alive. To

@@ -1,3 +1,4 @@
+mod adam;
 mod digests;
 mod errors;
 mod exchange;
@@ -29,12 +30,13 @@ fn main(py: Python<'_>, args: Vec<OsString>) -> u8 {
 mod _native {
     #[pymodule_export]
     use super::{
+        adam::Adam,
         digests::{Sweep, Words},
         errors::{BadInputError, InternalError, RunHaltedError, SparelineError, UnavailableError},
         exchange::{Sources, average_blocks, fingerprints, finish_slice},
         exit::terminate_handler,
         host::{Host, Options},
-        identities::hash_identities,
+        identities::{hash_identities, instances},
         main,
         memory::Bytes,
         peer::Peer,
