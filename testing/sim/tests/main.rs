@@ -3,6 +3,7 @@
 mod bad_data;
 mod blocks;
 mod checkpoints;
+mod cordons;
 mod corners;
 mod culprits;
 mod dead_paths;

@@ -25,8 +25,8 @@ use crate::{
     config,
     exit::Exit,
     machine::{
-        FileCopy, HOSTS_MAX, HostPlace, Machine, Mirror, Node, SILENCE_MAX, Script, StopDeadline,
-        TICK, loopback_interfaces, machine_name, no_verdict,
+        FileCopy, HOSTS_MAX, HealthCheck, HostPlace, Machine, Mirror, Node, SILENCE_MAX, Script,
+        StopDeadline, TICK, loopback_interfaces, machine_name, no_verdict,
     },
     options::{Cluster, Program},
     runtime::block_on,
@@ -80,6 +80,8 @@ pub struct Args {
     no_python: bool,
     #[command(flatten)]
     program: Program,
+    #[command(flatten)]
+    health: HealthCheck,
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
@@ -110,6 +112,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         let (hosts, _master_ports) = args.hosts(&script)?;
         let _mirror = args.mirror(&script, &hosts)?;
         eprintln!("logs: {}", args.record()?.join("logs").display());
+        tokio::spawn(args.health.clone().watch(script.machine.clone(), client.clone()));
         let machine = Machine::new(hosts, client.clone(), args.show_stderr).starting_from(&status);
         supervise(machine, &client.with_timeout(STATUS_TIMEOUT), addresses, signals).await
     })

@@ -1,4 +1,7 @@
-use std::io::{self, BufWriter, Write};
+use std::{
+    io::{self, BufWriter, Write},
+    time::{Duration, UNIX_EPOCH},
+};
 
 use spareline_coordinator::{
     admin::{Span, write_steps},
@@ -8,7 +11,7 @@ use spareline_protocol::{GroupId, PlanEventKind::RolledBackTo};
 
 use crate::{exit::Exit, options, runtime};
 
-/// Print which groups took part in each committed step, what was skipped, and who was evicted
+/// Print which groups took part in each committed step, what was skipped, and who was evicted when
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -45,27 +48,39 @@ fn write_text(spans: &[Span], evictions: &[Eviction], mut out: impl Write) -> io
         while let Some(it) =
             evictions.next_if(|it| span.is_none_or(|span| it.after_step < span.first))
         {
-            writeln!(out, "  after step {}, evicted {it}", it.after_step)?;
+            writeln!(out, "{}  after step {}, evicted {it}", time(it.t), it.after_step)?;
         }
-        if let Some(Span { first, last, groups, events, skipped, redone_steps, .. }) = span {
-            skipped.iter().try_for_each(|it| writeln!(out, "  skipped {it}"))?;
+        if let Some(Span { first, t, last, groups, events, skipped, redone_steps, .. }) = span {
+            let time = time(*t);
+            skipped.iter().try_for_each(|it| writeln!(out, "{time}  skipped {it}"))?;
             for event in events {
                 match (event.kind, redone_steps) {
-                    (RolledBackTo(_), Some(1)) => writeln!(out, "  {event}, so 1 step is redone")?,
-                    (RolledBackTo(_), Some(n)) => {
-                        writeln!(out, "  {event}, so {n} steps are redone")?
+                    (RolledBackTo(_), Some(1)) => {
+                        writeln!(out, "{time}  {event}, so 1 step is redone")?
                     }
-                    _ => writeln!(out, "  {event}")?,
+                    (RolledBackTo(_), Some(n)) => {
+                        writeln!(out, "{time}  {event}, so {n} steps are redone")?
+                    }
+                    _ => writeln!(out, "{time}  {event}")?,
                 }
             }
             if groups.is_empty() {
                 continue;
             }
             let steps = format!("{first}-{last}");
-            writeln!(out, "steps {steps:15} {:3} groups: {}", groups.len(), ranges(groups))?;
+            writeln!(out, "{time}steps {steps:15} {:3} groups: {}", groups.len(), ranges(groups))?;
         }
     }
     Ok(())
+}
+
+/// The first column of a line.
+fn time(unix_s: Option<u64>) -> String {
+    let known = unix_s.and_then(|it| u32::try_from(it).ok());
+    let text = known.map(|it| {
+        humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(it.into())).to_string()
+    });
+    format!("{:22}", text.as_deref().unwrap_or("-"))
 }
 
 fn ranges(groups: &[GroupId]) -> String {
@@ -86,6 +101,7 @@ mod tests {
     fn an_eviction_stands_before_the_steps_that_lack_its_group() {
         let span = |first, last, groups| Span {
             first: Step(first),
+            t: (first > 1).then_some(1_800_000_002),
             last: Step(last),
             groups: (0..groups).map(GroupId).collect(),
             events: Vec::new(),
@@ -94,13 +110,20 @@ mod tests {
             redone_steps: None,
         };
         let (slot, reason) = ("g1r0".parse().ok(), "its connection closed".into());
-        let eviction = Eviction { number: 1, after_step: Step(7), slot, host: "h1".into(), reason };
+        let eviction = Eviction {
+            number: 1,
+            after_step: Step(7),
+            t: Some(1_800_000_000),
+            slot,
+            host: "h1".into(),
+            reason,
+        };
         let mut out = Vec::new();
         write_text(&[span(1, 7, 2), span(8, 9, 1)], &[eviction], &mut out).unwrap();
         insta::assert_snapshot!(String::from_utf8(out).unwrap(), @r"
-        steps 1-7               2 groups: g0-g1
-          after step 7, evicted g1r0 on h1: its connection closed
-        steps 8-9               1 groups: g0
+        -                     steps 1-7               2 groups: g0-g1
+        2027-01-15T08:00:00Z    after step 7, evicted g1r0 on h1: its connection closed
+        2027-01-15T08:00:02Z  steps 8-9               1 groups: g0
         ");
     }
 

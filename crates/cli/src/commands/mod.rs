@@ -10,11 +10,14 @@ mod credentials;
 mod demo;
 mod drill;
 mod host;
+mod hosts;
 mod init;
 mod launch;
 mod log;
+mod machines;
 mod plan;
 mod run;
+mod stacks;
 mod status;
 mod steer;
 
@@ -37,6 +40,10 @@ pub enum Command {
     Credentials(credentials::Args),
     Status(status::Args),
     Log(log::Args),
+    Hosts(hosts::Args),
+    Stacks(stacks::Args),
+    #[command(flatten)]
+    Machines(machines::Command),
     #[command(flatten)]
     Steer(steer::Command),
     Drill(drill::Args),
@@ -65,6 +72,9 @@ impl Command {
             Self::Init(args) => init::run(args),
             Self::Status(args) => status::run(args),
             Self::Log(args) => log::run(args),
+            Self::Hosts(args) => hosts::run(args),
+            Self::Stacks(args) => stacks::run(args),
+            Self::Machines(command) => machines::run(command),
             Self::Steer(command) => steer::run(command),
             Self::Drill(args) => drill::run(args),
             Self::Bench(args) => bench::run(args),

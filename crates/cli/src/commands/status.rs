@@ -142,7 +142,8 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 1
         format!("{} on {}: {:.0}%{from}", resync.slot, resync.host, 100.0 * resync.progress)
     });
     let is_listed = |host: &&HostStatus| {
-        all_hosts || matches!(host.condition, Condition::Down | Condition::Quarantined)
+        all_hosts
+            || matches!(host.condition, Condition::Down | Condition::Quarantined | Condition::Hung)
     };
     let hosts = status.hosts.iter().filter(is_listed).map(|host| {
         let slot = host.slot.map(|slot| format!(", {slot}")).unwrap_or_default();
@@ -259,10 +260,12 @@ mod tests {
             },
             hosts: vec![HostStatus {
                 name: "h5".into(),
+                machine: "m5".into(),
                 domain: "d2".into(),
                 slot: None,
                 condition: Condition::Down,
                 is_draining: false,
+                is_cordoned: false,
                 fault: Some("no heartbeat for 0.8 s, limit 0.7 s".into()),
                 address: None,
                 incarnation: None,
@@ -271,6 +274,7 @@ mod tests {
             evictions: vec![Eviction {
                 number: 1,
                 after_step: Step(118),
+                t: None,
                 slot: Some(slot),
                 host: "h5".into(),
                 reason: "no heartbeat for 0.8 s, limit 0.7 s".into(),

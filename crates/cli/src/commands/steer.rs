@@ -8,7 +8,7 @@ use std::{
 use spareline_coordinator::{
     admin::{Client, Error},
     first_term,
-    status::{Checkpoints, Condition, Detail, State, Status},
+    status::{Checkpoints, Detail, State, Status},
 };
 use spareline_protocol::{LogId, PlanChange, Refusal, RefusalKind, Step};
 
@@ -24,20 +24,6 @@ const RECORD_WAIT_MAX: Duration = Duration::from_secs(20);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Hand a host's slot to a spare without redoing a step, then let the host go
-    ///
-    /// The host goes only when nothing needs its disk: its shards are copied to other hosts first,
-    /// and checkpoints replace its stored sums.
-    #[command(after_help = "Example:\n  spareline drain gpu-17 --config run.toml --wait")]
-    Drain {
-        /// The host's name, as `spareline status --hosts` lists it
-        host: String,
-        /// Do not wait for its disk. That can lose a checkpoint which is not in the store
-        #[arg(long)]
-        force: bool,
-        #[command(flatten)]
-        options: Options,
-    },
     /// Pause the run between two steps, with every host keeping its state
     #[command(after_help = "Example:\n  spareline hold --config run.toml --after 5000")]
     Hold {
@@ -130,9 +116,9 @@ pub enum Command {
 pub struct Options {
     /// Return only once it has taken effect
     #[arg(long)]
-    wait: bool,
+    pub wait: bool,
     #[command(flatten)]
-    cluster: Cluster,
+    pub cluster: Cluster,
 }
 
 pub fn run(command: Command) -> anyhow::Result<Exit> {
@@ -140,7 +126,6 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
 
     runtime::block_on(async {
         match command {
-            Command::Drain { host, force, options } => drain(&options, host, force).await,
             Command::Hold { after, options } => {
                 let is_held =
                     |status: &Status| matches!(status.state, State::Held | State::Stopped);
@@ -226,7 +211,7 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
 }
 
 impl Options {
-    async fn send(
+    pub async fn send(
         &self,
         command: spareline_protocol::Command,
         message: &str,
@@ -248,7 +233,7 @@ impl Options {
     }
 
     /// Returns the first status from a leader that meets the condition. Fails if the run halts.
-    async fn watch(&self, holds: impl Fn(&Status) -> bool) -> anyhow::Result<Status> {
+    pub async fn watch(&self, holds: impl Fn(&Status) -> bool) -> anyhow::Result<Status> {
         let (client, mut answered_at) = (self.cluster.client()?, Instant::now());
         loop {
             match client.status(Detail::Hosts).await {
@@ -302,33 +287,6 @@ async fn stop(options: &Options) -> anyhow::Result<()> {
         eprintln!("{}: {}", status.state, status.summary);
     }
     Ok(())
-}
-
-/// With `--wait` the drain is repeated until it is accepted for a host that has left. A restart of
-/// the host cancels a drain, and the end of the run dismisses even a host whose disk is needed.
-async fn drain(options: &Options, host: String, force: bool) -> anyhow::Result<()> {
-    use spareline_protocol::Command::{Drain, ForceOut};
-
-    let client = options.cluster.client()?;
-    let command =
-        if force { ForceOut { host: host.clone() } } else { Drain { host: host.clone() } };
-    client.command(command.clone()).await?;
-    eprintln!("{host} leaves as soon as the run can do without it");
-    let is_over = |status: &Status| {
-        let record = status.hosts.iter().find(|record| record.name == host);
-        record.is_none_or(|it| it.condition == Condition::Left || !it.is_draining)
-    };
-    if !options.wait {
-        return Ok(());
-    }
-    loop {
-        let status = options.watch(is_over).await?;
-        client.command(command.clone()).await?;
-        if status.hosts.iter().all(|it| it.name != host || it.condition == Condition::Left) {
-            eprintln!("{}: {}", status.state, status.summary);
-            return Ok(());
-        }
-    }
 }
 
 /// Sees that the store records a rewind that has been logged.

@@ -6,6 +6,7 @@
 mod deadline;
 mod ending;
 mod environment;
+mod health;
 mod log;
 mod mirror;
 mod process;
@@ -29,6 +30,7 @@ use spareline_protocol::{Command, Refusal, Timeouts};
 pub use self::{
     deadline::StopDeadline,
     environment::{HostPlace, Script, loopback_interfaces, machine_name},
+    health::HealthCheck,
     mirror::{FileCopy, Mirror},
     process::{Node, TICK},
     report::report_finished,

@@ -1,8 +1,7 @@
 //! One node of the run, and the process that currently runs it.
 
 use std::{
-    fs::{self, File},
-    io::{BufRead, BufReader},
+    fs,
     os::unix::process::{CommandExt, ExitStatusExt},
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus},
@@ -14,7 +13,6 @@ use rustix::process::{
     Pid, Signal, WaitId, WaitIdOptions, getpgid, kill_process, kill_process_group,
     set_parent_process_death_signal, waitid,
 };
-use serde_json::Value;
 use spareline_node::local::Listing;
 use spareline_protocol::{GroupId, Refusal};
 
@@ -318,11 +316,7 @@ impl Node {
 
     /// Whether this host got its first state from a peer, and not at the start or in a restore.
     pub(super) fn has_joined_later(&self) -> bool {
-        let Ok(file) = File::open(&self.history) else { return false };
-        let lines = BufReader::new(file).lines().map_while(Result::ok);
-        let mut events = lines.filter_map(|line| serde_json::from_str::<Value>(&line).ok());
-        let first = events.find(|it| it["event"] == "restored" || it["event"] == "resynced");
-        first.is_some_and(|it| it["event"] == "resynced")
+        spareline_node::first_state::is_from_peer(&self.listing.dir)
     }
 
     /// Whether its latest process ended with a Spareline error that a restart would only repeat.

@@ -8,6 +8,7 @@ use std::{
 };
 
 use rustix::fs::{CWD, Mode, OFlags, mkfifoat, open};
+use spareline_coordinator::status::{Condition, State, Status};
 
 use crate::{
     cluster::{COORDINATORS, Cluster},
@@ -60,4 +61,54 @@ fn a_group_that_spans_machines_gets_the_variables_that_torchrun_would_set() {
     fs::write(cluster.path("host.sh"), script).unwrap();
     cluster.run("launch --machine m --dir m --hosts 2 --python /bin/sh host.sh");
     assert_eq!(fs::read_to_string(cluster.path("seen-1")).unwrap(), "1 0 3 2\n5 2 3 2\n");
+}
+
+fn conditions(status: &Status, machine: &str) -> Vec<Condition> {
+    status.hosts.iter().filter(|it| it.machine == machine).map(|it| it.condition).collect()
+}
+
+#[test]
+fn a_machine_is_cordoned_for_as_long_as_its_health_check_fails() {
+    let mut cluster = Cluster::new();
+    cluster.start(&["c0", "c1", "c2", "h0", "h1"]);
+    cluster.run("init");
+    let check = "! test -e broken || { echo Xid 79; exit 1; }";
+    cluster.launch("m", &["--health-every-s", "1", "--health-check", check]);
+    cluster.until_whole();
+    cluster.start(&["h2"]);
+    fs::write(cluster.path("broken"), "").unwrap();
+    cluster.until("it has handed over", |it| conditions(it, "m") == [Condition::Cordoned]);
+    cluster.until_whole();
+    let shown = cluster.run("hosts");
+    assert!(shown.contains("m was cordoned by its health check") && shown.contains("Xid 79"));
+    fs::remove_file(cluster.path("broken")).unwrap();
+    cluster.until("it is back", |it| it.current && it.hosts.iter().all(|it| !it.is_cordoned));
+}
+
+#[test]
+fn a_machine_that_is_cordoned_and_drained_gets_no_slot_when_it_starts_again() {
+    let mut cluster = Cluster::new();
+    cluster.start(&["c0", "c1", "c2", "h0"]);
+    cluster.run("init");
+    cluster.launch("m", &["--hosts", "2"]);
+    cluster.until_whole();
+    cluster.start(&["h1"]);
+    for command in ["cordon", "uncordon", "drain", "stacks"] {
+        assert!(
+            cluster.refusal(&format!("{command} n")).contains("no host, machine or domain `n`")
+        );
+    }
+    cluster.run("cordon m");
+    cluster.run("drain m --wait");
+    assert_eq!(cluster.exit_code("m"), Some(0));
+
+    cluster.launch("m", &["--hosts", "2"]);
+    let is_out = |it: &Status| conditions(it, "m") == [Condition::Cordoned; 2];
+    let step = cluster.until("it has joined", is_out).step.0;
+    let status = cluster
+        .until("the run has trained on", |it| it.state == State::Reduced && it.step.0 > step + 20);
+    assert!(status.hosts.iter().all(|it| it.machine != "m" || it.slot.is_none()));
+    assert!(status.hint.unwrap().contains("slots without one: 1"));
+    cluster.run("uncordon m");
+    cluster.until_whole();
 }

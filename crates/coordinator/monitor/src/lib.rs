@@ -6,6 +6,7 @@
 
 #![warn(missing_docs)]
 
+pub mod durations;
 pub mod metrics;
 #[cfg(any(test, feature = "rig"))]
 #[doc(hidden)]

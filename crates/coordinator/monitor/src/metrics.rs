@@ -5,12 +5,13 @@ use std::sync::atomic::AtomicU64;
 use prometheus_client::{
     encoding::prometheus_text::encode,
     metrics::{
-        counter::ConstCounter,
+        counter::{ConstCounter, Counter},
         family::Family,
         gauge::{ConstGauge, Gauge},
     },
     registry::Registry,
 };
+use spareline_coordinator_core::run_state::Cause;
 use spareline_protocol::PlanEventKind;
 use strum::VariantArray;
 
@@ -29,12 +30,14 @@ pub fn render(status: &Status, snapshot: &TimelineSnapshot) -> String {
     let run = [("run".into(), status.run.clone().into())];
     let mut metrics = Metrics(Registry::with_prefix_and_labels("spareline", run.into_iter()));
     metrics.of_coordinator(status);
+    snapshot.durations.register(&mut metrics.0);
     // Only the leader exports the run's metrics, so that a sum over the coordinators counts them
     // once.
     if status.current {
         metrics.of_run(status);
         metrics.of_plan(status);
         metrics.of_hosts(status);
+        metrics.of_machines(status);
         metrics.of_checks(status);
         metrics.of_totals(&snapshot.settled);
     }
@@ -139,6 +142,27 @@ impl Metrics {
         let count = |role| status.coordinators.iter().filter(|c| c.role == role).count();
         let coordinators = CoordinatorRole::VARIANTS.iter().map(|&it| (it, count(it) as f64));
         self.gauges("coordinators", "Coordinators by role", "role", coordinators);
+    }
+
+    fn of_machines(&mut self, status: &Status) {
+        let evictions = Family::<[(&str, &str); 1], Counter>::default();
+        // Prometheus would miss the first rise of a series that began at 1.
+        let zeros = Cause::VARIANTS.iter().map(|&it| (it, 0));
+        for (cause, count) in zeros.chain(status.evictions_by_cause.iter().copied()) {
+            evictions.get_or_create(&[("cause", cause.into())]).inc_by(count);
+        }
+        self.0.register("evictions", "Faults that a host was blamed for", evictions);
+        let lateness = status.suspects.iter().map(|it| it.lateness).fold(0.0, f64::max);
+        self.gauge("lateness_ratio", "By what part of a step the latest machine trails", lateness);
+        let phases = Family::<[(&str, String); 2], Gauge<f64, AtomicU64>>::default();
+        for it in &status.phases {
+            for (group, seconds) in [("median", it.median_s), ("slowest", it.slowest_s)] {
+                phases
+                    .get_or_create(&[("phase", it.phase.clone()), ("group", group.into())])
+                    .set(seconds);
+            }
+        }
+        self.0.register("phase_seconds", "How long each phase of a step has last taken", phases);
     }
 
     fn of_checks(&mut self, Status { skipped, checks, .. }: &Status) {

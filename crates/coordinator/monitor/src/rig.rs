@@ -9,11 +9,15 @@ use spareline_protocol::{
     RunSpec, Slot,
 };
 
-use crate::timeline::{Timeline, TimelineSnapshot};
+use crate::{
+    durations::Durations,
+    timeline::{Timeline, TimelineSnapshot},
+};
 
 pub struct Rig {
     pub run_state: RunState,
     pub timeline: Timeline,
+    pub durations: Durations,
     pub term: u64,
     pub t: f64,
     step_s: f64,
@@ -23,7 +27,14 @@ impl Rig {
     /// A run with one spare in each domain, just before its first step.
     pub fn new(spec: RunSpec, step_s: f64) -> Self {
         let run_state = RunState::new(RunId(1), spec.clone(), LogId { term: 1, index: 1 });
-        let mut rig = Self { run_state, timeline: Timeline::default(), term: 1, t: 1.8e9, step_s };
+        let mut rig = Self {
+            run_state,
+            timeline: Timeline::default(),
+            durations: Durations::default(),
+            term: 1,
+            t: 1.8e9,
+            step_s,
+        };
         let slots = spec.slot_count() as u32;
         let domain = |n: u32| n.checked_sub(slots).unwrap_or(n / spec.hosts_per_domain);
         let hosts = (0..slots + slots / spec.hosts_per_domain).map(|n| Identity {
@@ -55,6 +66,7 @@ impl Rig {
         let log_id = LogId { term: self.term, index: self.run_state.log_id().index + 1 };
         for change in self.run_state.apply(log_id, entry) {
             self.timeline.observe(&self.run_state, self.term, self.t, &change);
+            self.durations.observe(&self.run_state, self.t, self.t, &change);
         }
     }
 

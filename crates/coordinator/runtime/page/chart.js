@@ -85,3 +85,21 @@ export function drawChart(chart, points, timeline) {
     ...marks(incidents, frame),
   );
 }
+
+export function drawLoss(chart, points) {
+  const { width, height } = chart.getBoundingClientRect();
+  const [start, end] = [points[0].t, points.at(-1).t];
+  const losses = points.map((point) => point.loss);
+  const least = Math.min(...losses);
+  const range = Math.max(...losses) - least || 1;
+  const x = (t) => MARGIN.left + ((t - start) / (end - start)) * (width - MARGIN.left - MARGIN.right);
+  const y = (loss) => 10 + (1 - (loss - least) / range) * (height - 20);
+  const level = (loss) => [
+    svg("line", { class: "grid", x1: x(start), x2: x(end), y1: y(loss), y2: y(loss) }),
+    svg("text", { x: x(start) - 6, y: y(loss) + 4, "text-anchor": "end" }, loss.toPrecision(3)),
+  ];
+  chart.replaceChildren(
+    ...[0, 0.5, 1].flatMap((fraction) => level(least + fraction * range)),
+    svg("polyline", { class: "loss", points: points.map((point) => `${x(point.t)},${y(point.loss)}`) }),
+  );
+}

@@ -1,8 +1,9 @@
 // Polls this coordinator and draws the run.
 
-import { drawChart } from "./chart.js";
+import { drawChart, drawLoss } from "./chart.js";
 import { byId, capitalized, clock, count, counted, duration, html, slotName } from "./dom.js";
 import { drawIncidents } from "./incidents.js";
+import { drawMachines } from "./machines.js";
 import { chosenGroup, drawMap } from "./map.js";
 
 const POLL_MS = 1000;
@@ -124,9 +125,13 @@ function draw(status, timeline) {
   drawTiles(status, timeline);
   drawResyncs(status);
   drawPlan(status);
+  drawMachines(status);
   drawMap(status);
   drawIncidents(timeline);
   drawChart(byId("chart"), timeline[byId("range").value], timeline);
+  const losses = timeline[byId("range").value].filter((point) => point.loss !== null);
+  byId("loss-card").hidden = losses.length < 2;
+  if (losses.length >= 2) drawLoss(byId("loss"), losses);
 }
 
 // Marks the page as stale, so that old figures are not taken for live ones.

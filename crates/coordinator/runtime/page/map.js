@@ -5,7 +5,7 @@ import { byId, count, html, slotName } from "./dom.js";
 
 const CHIPS_MAX = 24;
 const CELLS_MAX = 4096;
-const CONDITIONS = ["training", "standby", "resyncing", "loading", "spare", "quarantined", "down", "left"];
+const CONDITIONS = ["training", "standby", "resyncing", "loading", "spare", "quarantined", "cordoned", "hung", "down", "left"];
 
 const describe = (host) => `${host.name} in ${host.domain}: ${host.condition}${host.fault ? `, as ${host.fault}` : ""}`;
 

@@ -5,7 +5,10 @@ use serde_json::json;
 use spareline_coordinator_core::run_state::{
     CatalogChange, Change, PlacedShard, Review, RunState, Settlement, SkippedBatch,
 };
-use spareline_monitor::timeline::{Timeline, TimelineSnapshot};
+use spareline_monitor::{
+    durations::Durations,
+    timeline::{Timeline, TimelineSnapshot},
+};
 use spareline_node::{Event, History, ShardCopies};
 use spareline_protocol::{Ending, HostId, LogId, PlanEvent, Step};
 use tracing::{debug, error, info, warn};
@@ -14,6 +17,7 @@ use crate::contain::contain;
 
 pub struct Recorder {
     pub timeline: Timeline,
+    pub durations: Durations,
     history: History,
     /// Entries up to this index were applied before the restart, so they are not logged again.
     known_index: u64,
@@ -22,7 +26,13 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn new(history: History) -> Self {
-        Self { timeline: Timeline::default(), history, known_index: 0, is_store_failing: false }
+        Self {
+            timeline: Timeline::default(),
+            durations: Durations::default(),
+            history,
+            known_index: 0,
+            is_store_failing: false,
+        }
     }
 
     /// Call this before the log is applied again from its snapshot.
@@ -45,7 +55,8 @@ impl Recorder {
 
     /// The timeline until `t`.
     pub fn snapshot(&mut self, t: f64) -> TimelineSnapshot {
-        self.with_timeline(|timeline| timeline.snapshot(t))
+        let durations = self.durations.clone();
+        TimelineSnapshot { durations, ..self.with_timeline(|timeline| timeline.snapshot(t)) }
     }
 
     /// A timeline that has panicked begins anew, as it does after a restart.

@@ -24,7 +24,8 @@ pub struct Listing {
     /// Whether that process is running.
     pub alive: bool,
     domain: Option<String>,
-    dir: PathBuf,
+    /// The node's data folder.
+    pub dir: PathBuf,
     /// A coordinator's status page.
     pub http: Option<String>,
 }

@@ -6,7 +6,7 @@ use spareline_coordinator_core::{machine::Effect, run_state::Change};
 use spareline_monitor::{
     metrics,
     status::{
-        Detail,
+        Detail, Status,
         builder::{KnownCoordinator, StatusBuilder},
     },
 };
@@ -20,7 +20,7 @@ impl World {
     /// are costly to render, and are read as often as Prometheus would.
     pub(crate) fn monitor(&mut self, node: Node, effects: &[Effect]) {
         let (now, me) = (self.reading(node), node.0 - self.hosts.len());
-        let (count, coordinator) = (self.coordinators.len(), &mut self.coordinators[me]);
+        let coordinator = &mut self.coordinators[me];
         let Some(machine) = &coordinator.machine else { return };
         let (timeline, mut is_unusual) = (&mut coordinator.timeline, false);
         for effect in effects {
@@ -38,6 +38,24 @@ impl World {
         if !is_unusual && !is_scraped {
             return;
         }
+        let (status, unix_s) = self.status_of(node).expect("it is up");
+        if is_scraped {
+            let coordinator = &mut self.coordinators[me];
+            metrics::render(&status, &coordinator.timeline.snapshot(unix_s));
+            coordinator.scrape_at = now + SCRAPE_EVERY;
+        }
+    }
+
+    /// What `spareline status` would get from the leader.
+    pub fn status(&self) -> Option<Status> {
+        Some(self.status_of(self.leader()?)?.0)
+    }
+
+    /// A coordinator's status, and the wall clock that it is for.
+    fn status_of(&self, node: Node) -> Option<(Status, f64)> {
+        let me = node.0 - self.hosts.len();
+        let (machine, timeline) =
+            (self.coordinators[me].machine.as_ref()?, &self.coordinators[me].timeline);
         let peer = |nth| KnownCoordinator {
             name: format!("c{nth}"),
             address: String::new(),
@@ -48,17 +66,13 @@ impl World {
         let builder = StatusBuilder {
             spec: &self.shape.spec,
             me,
-            peers: (0..count).map(peer).collect(),
-            coordinator: Ok((machine, now)),
+            peers: (0..self.coordinators.len()).map(peer).collect(),
+            coordinator: Ok((machine, self.reading(node))),
             current: machine.leader().is_some(),
             earlier_run: None,
             timeline,
             unix_s,
         };
-        let status = builder.status(Detail::Hosts);
-        if is_scraped {
-            metrics::render(&status, &timeline.snapshot(unix_s));
-            coordinator.scrape_at = now + SCRAPE_EVERY;
-        }
+        Some((builder.status(Detail::Hosts), unix_s))
     }
 }

@@ -70,8 +70,8 @@ mod tests {
 
     #[test]
     fn a_later_leader_cannot_say_that_hosts_have_looked_at_the_store() {
-        let host =
-            json!({"name": "h0", "domain": "d0", "condition": "training", "is_draining": false});
+        let host = json!({"name": "h0", "domain": "d0", "condition": "training", "machine": "m0",
+                   "is_draining": false, "is_cordoned": false});
         let before =
             Status { term: 7, hosts: vec![from_value(host).unwrap()], ..Status::default() };
         assert!(!may_be_unchecked(&before, &before));

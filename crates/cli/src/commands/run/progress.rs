@@ -145,7 +145,14 @@ mod tests {
         for number in [1, 2] {
             let (slot, host, reason) =
                 ("g1r0".parse().ok(), "h1".into(), format!("reason {number}"));
-            status.evictions.push(Eviction { number, after_step: Step(0), slot, host, reason });
+            status.evictions.push(Eviction {
+                number,
+                after_step: Step(0),
+                t: None,
+                slot,
+                host,
+                reason,
+            });
             progress.report_evictions(&status, &mut lines);
             progress.report_evictions(&status, &mut lines);
         }

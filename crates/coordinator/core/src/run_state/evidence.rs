@@ -6,7 +6,18 @@ use serde::{Deserialize, Serialize};
 use spareline_protocol::{Digest, GroupId, HostId, HostPhase, Slot, Step};
 
 /// The kind of fault that a host is blamed for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Cause {
     /// The host's connection closed, which usually means that its process died.
     Closed,

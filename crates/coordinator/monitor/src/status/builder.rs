@@ -13,6 +13,7 @@ use super::{
     Checkpoints, CoordinatorRole, CoordinatorStatus, Detail, RestoreProgress, Skipped, State,
     Status, Stopping, TierStatus,
     hosts::{count_hosts, overdue_step},
+    machines::{phase_times, rank_machines},
 };
 use crate::timeline::Timeline;
 
@@ -89,6 +90,11 @@ impl StatusBuilder<'_> {
             count_hosts(&mut status, run_state, self.view(run_state), detail);
             status.restore = restore_progress(run_state, self.view(run_state));
             let leader = coordinator.and_then(Coordinator::leader);
+            // Launchers ask for the summary all the time.
+            if matches!(detail, Detail::Hosts | Detail::Overview(_)) {
+                rank_machines(&mut status, run_state, leader.map(|it| it.observations()));
+                status.phases = self.view(run_state).map(phase_times).unwrap_or_default();
+            }
             status.checkpoints.is_store_outdated |=
                 spec.store.is_some() && leader.is_some_and(|it| it.has_unlogged_loss(run_state));
             status.checkpoints.is_confirming_store =
@@ -276,6 +282,11 @@ impl StatusBuilder<'_> {
             }
         }
         warnings.extend(self.view(run_state).and_then(|view| overdue_step(status, view)));
+        warnings.extend(match status.host_counts.hung {
+            0 => None,
+            1 => Some("1 host hangs; `spareline hosts` says where".into()),
+            hung => Some(format!("{hung} hosts hang; `spareline hosts` says where")),
+        });
         warnings.extend(data_warnings(status, run_state));
         if status.checkpoints.is_store_outdated {
             warnings.push(Checkpoints::STORE_OUTDATED.into());
@@ -372,6 +383,7 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
     status.retries = run_state.reviews().back_offs;
     status.awaits_data = run_state.reviews().awaits_data && run_state.phase().is_working();
     status.checks = run_state.reviews().counts;
+    status.evictions_by_cause = run_state.annals().faults_by_cause().to_vec();
     status.checkpoints = Checkpoints {
         every_steps: run_state.spec().checkpoint_every_steps,
         pinned: run_state.catalog().iter().filter(|it| it.is_pinned).map(|it| it.step).collect(),
@@ -426,8 +438,9 @@ fn of_run(status: &Status, run_state: &RunState) -> Diagnosis {
         && block == 1
         && host_counts.spare >= host_counts.vacant_slots;
     let vacancy_hint = (host_counts.vacant_slots > 0 && !will_be_filled).then(|| {
-        let hint =
-            format!("start or repair hosts; slots without one: {}", host_counts.vacant_slots);
+        let what =
+            if host_counts.cordoned > 0 { "start, repair or uncordon" } else { "start or repair" };
+        let hint = format!("{what} hosts; slots without one: {}", host_counts.vacant_slots);
         match block {
             1 => hint,
             _ => format!("{hint}. Each {block} ranks need one machine (hosts_per_block)"),

@@ -59,14 +59,17 @@ pub fn count_hosts(status: &mut Status, run_state: &RunState, view: Option<View>
             });
         }
     }
+    let machines = std::cell::LazyCell::new(|| assignments.machine_names());
     for host in listed(run_state, detail) {
         let record = assignments.host(host);
         status.hosts.push(HostStatus {
             name: record.name.clone(),
+            machine: machines[record.machine.index()].1.to_owned(),
             domain: assignments.domain_name(record.domain).to_owned(),
             slot: record.slot(),
             condition: condition(run_state, view, host, record),
             is_draining: record.draining,
+            is_cordoned: record.cordon.is_some(),
             fault: record.blamed.map(|cause| record.evidence.explain(cause)),
             address: Some(record.peer.address),
             incarnation: Some(record.peer.incarnation.to_string()),
@@ -82,13 +85,19 @@ pub fn count_hosts(status: &mut Status, run_state: &RunState, view: Option<View>
 
     let count = if detail == Detail::Hosts { usize::MAX } else { EVICTIONS_IN_SUMMARY };
     let faults = run_state.faults().iter().skip(run_state.faults().len().saturating_sub(count));
-    status.evictions.extend(faults.map(|record| Eviction {
-        number: record.number,
-        after_step: record.after,
-        slot: record.slot,
-        host: assignments.host(record.fault.host).name.clone(),
-        reason: record.fault.reason(),
-    }));
+    for record in faults {
+        let note = run_state.annals().note(record.number);
+        let frames = note.and_then(|it| it.frames.as_ref()).filter(|it| !it.is_empty());
+        status.evictions.push(Eviction {
+            number: record.number,
+            after_step: record.after,
+            t: note.map(|it| it.unix_s),
+            slot: record.slot,
+            host: assignments.host(record.fault.host).name.clone(),
+            reason: record.fault.reason()
+                + &frames.map(|it| format!("; at {it}")).unwrap_or_default(),
+        });
+    }
 }
 
 fn listed(run_state: &RunState, detail: Detail) -> Vec<HostId> {
@@ -123,6 +132,8 @@ fn condition(
         }
         Role::Dismissed => Condition::Left,
         _ if is_gone => Condition::Down,
+        _ if view.is_some_and(|view| view.is_hung(host)) => Condition::Hung,
+        Role::Spare if record.cordon.is_some() => Condition::Cordoned,
         Role::Assigned { .. } if lacks_state && run_state.is_loading() => Condition::Loading,
         Role::Assigned { .. } | Role::Replacement(_) if lacks_state => Condition::Resyncing,
         _ if view.is_some_and(|view| view.is_quarantined(host)) => Condition::Quarantined,

@@ -2,9 +2,11 @@
 
 pub mod builder;
 pub mod hosts;
+pub mod machines;
 
 use serde::{Deserialize, Serialize};
-use spareline_coordinator_core::run_state::{CheckCounts, SkippedBatch};
+use spareline_coordinator_core::run_state::{Cause, CheckCounts, SkippedBatch};
+pub use spareline_coordinator_core::run_state::{Cordon, CordonedBy};
 use spareline_protocol::{Generation, GroupId, PlanEvent, RunEnd, Slot, Step};
 use strum::{Display, IntoStaticStr, VariantArray};
 
@@ -90,6 +92,17 @@ pub struct Status {
     pub resyncs: Vec<Resync>,
     /// The latest evictions, oldest first: 256 of them, or 5 at [`Detail::Summary`].
     pub evictions: Vec<Eviction>,
+    /// How many evictions of each cause the whole run has had.
+    pub evictions_by_cause: Vec<(Cause, u64)>,
+    /// Up to 256 machines that are late, have failed or have unusual versions, with the worst first.
+    /// This and the next three are empty at [`Detail::Summary`].
+    pub suspects: Vec<Suspect>,
+    /// The libraries, the driver and the accelerator that most machines have.
+    pub versions: Option<String>,
+    /// The hosts, machines and domains that get no slots.
+    pub cordons: Vec<Cordon>,
+    /// How long each phase of a step has last taken.
+    pub phases: Vec<PhaseTime>,
     /// The batches that were skipped.
     pub skipped: Skipped,
     /// How many batches were recomputed to check a machine, and what came of that.
@@ -286,6 +299,10 @@ pub struct HostCounts {
     pub spare: u32,
     /// The hosts in [`Condition::Quarantined`].
     pub quarantined: u32,
+    /// The hosts in [`Condition::Cordoned`].
+    pub cordoned: u32,
+    /// The hosts in [`Condition::Hung`].
+    pub hung: u32,
     /// The hosts in [`Condition::Down`].
     pub down: u32,
     /// The hosts in [`Condition::Left`].
@@ -310,6 +327,8 @@ impl HostCounts {
             Condition::Loading => &mut self.loading,
             Condition::Spare => &mut self.spare,
             Condition::Quarantined => &mut self.quarantined,
+            Condition::Cordoned => &mut self.cordoned,
+            Condition::Hung => &mut self.hung,
             Condition::Down => &mut self.down,
             Condition::Left => &mut self.left,
         }
@@ -321,6 +340,8 @@ impl HostCounts {
 pub struct HostStatus {
     /// The host's name.
     pub name: String,
+    /// The name of its machine.
+    pub machine: String,
     /// The name of its failure domain.
     pub domain: String,
     /// The slot that it holds. A replacement holds none yet.
@@ -329,6 +350,8 @@ pub struct HostStatus {
     pub condition: Condition,
     /// Whether an operator has drained this process. A restart of the host ends that.
     pub is_draining: bool,
+    /// Whether it, its machine or its domain is cordoned.
+    pub is_cordoned: bool,
     /// The fault that it was last blamed for, until it trains again.
     pub fault: Option<String>,
     /// Where its peers reach it.
@@ -358,10 +381,42 @@ pub enum Condition {
     Spare,
     /// It is alive, but has failed too recently to be given work.
     Quarantined,
+    /// It is alive, and gets no slot because of a cordon.
+    Cordoned,
+    /// It sends heartbeats, but its trainer has not returned from the work that it was evicted in.
+    Hung,
     /// It is dead or silent.
     Down,
     /// It was drained, or dismissed at the end of the run.
     Left,
+}
+
+/// A machine that an operator should look at.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Suspect {
+    /// The machine's name.
+    pub machine: String,
+    /// The name of its failure domain.
+    pub domain: String,
+    /// The one of its hosts that counts most against it.
+    pub worst_host: Option<String>,
+    /// By what part of a step its gradient has lately come after the median group's.
+    pub lateness: f64,
+    /// How often its hosts were evicted in the whole run.
+    pub evictions: u32,
+    /// What it has in the place of [`Status::versions`], if it differs.
+    pub versions: Option<String>,
+}
+
+/// How long one phase of a step took when the groups last went through it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PhaseTime {
+    /// The phase's name.
+    pub phase: String,
+    /// On the slowest host of the median group.
+    pub median_s: f64,
+    /// On the slowest host of all.
+    pub slowest_s: f64,
 }
 
 /// A host that is fetching its state from peers.
@@ -384,6 +439,8 @@ pub struct Eviction {
     pub number: u64,
     /// The last step that was committed before it.
     pub after_step: Step,
+    /// When it was logged, in Unix seconds.
+    pub t: Option<u64>,
     /// The slot that the host held, or was about to take over.
     pub slot: Option<Slot>,
     /// The host's name.

@@ -79,6 +79,9 @@ pub struct TimelineSnapshot {
     /// would take for a restart.
     #[serde(skip)]
     pub settled: Totals,
+    /// The runtime fills these in, for the metrics.
+    #[serde(skip)]
+    pub durations: crate::durations::Durations,
     /// The progress over time.
     #[serde(flatten)]
     pub series: Series,
@@ -104,10 +107,16 @@ impl Timeline {
         let just_joined = self.just_joined.take();
         let just_rewound = std::mem::take(&mut self.just_rewound);
         match change {
-            Change::Committed { step, groups, .. } => {
+            Change::Committed { step, groups, loss, .. } => {
                 // The same entry may have removed groups that took part in this step.
                 let spec = run_state.spec();
-                self.commit(*step, groups, spec.groups.max(groups.len() as u32), spec.global_batch);
+                self.commit(
+                    *step,
+                    groups,
+                    spec.groups.max(groups.len() as u32),
+                    spec.global_batch,
+                    *loss,
+                );
                 self.is_idle = run_state.is_held() && *step == run_state.committed();
             }
             Change::Fault { fault, slot: Some(slot), fenced } => {
@@ -204,7 +213,15 @@ impl Timeline {
         let mut incidents: Vec<_> = earlier.chain(stall).collect();
         incidents.sort_by_key(|incident| incident.id);
         let (settled, series) = (self.totals, self.series.clone());
-        TimelineSnapshot { now_t, goodput: totals.goodput(), totals, settled, series, incidents }
+        TimelineSnapshot {
+            now_t,
+            goodput: totals.goodput(),
+            totals,
+            settled,
+            durations: Default::default(),
+            series,
+            incidents,
+        }
     }
 
     /// How much of a gap between commits is lost. The jitter of an undisturbed step is not.
@@ -214,7 +231,14 @@ impl Timeline {
         if is_stall { (gap_s - usual_s).max(0.0) } else { 0.0 }
     }
 
-    fn commit(&mut self, step: Step, groups: &GroupSet, group_count: u32, mode: GlobalBatch) {
+    fn commit(
+        &mut self,
+        step: Step,
+        groups: &GroupSet,
+        group_count: u32,
+        mode: GlobalBatch,
+        loss: Option<f32>,
+    ) {
         let mut stall_s = 0.0;
         match self.last_commit {
             Some((last_step, _)) if step != last_step.next() => {
@@ -246,7 +270,7 @@ impl Timeline {
         self.retire();
         self.totals.batches += groups.len() as u64;
         let goodput = self.totals.goodput().unwrap_or(1.0);
-        let point = Point { t: self.now_t, batches: self.totals.batches, goodput };
+        let point = Point { t: self.now_t, batches: self.totals.batches, goodput, loss };
         self.series.push(point, stall_s > 0.0);
         self.last_commit = Some((step, point));
     }

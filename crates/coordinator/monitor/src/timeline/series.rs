@@ -16,6 +16,8 @@ pub struct Point {
     pub batches: u64,
     /// The fraction of the time until then that was not lost.
     pub goodput: f64,
+    /// The loss of that commit's step.
+    pub loss: Option<f32>,
 }
 
 /// The latest points, and sparser ones of the whole run.
@@ -60,7 +62,10 @@ mod tests {
     fn six_weeks_fit_and_still_begin_at_the_beginning() {
         let mut series = Series::default();
         for step in 0..700_000 {
-            series.push(Point { t: 5.0 * step as f64, batches: step, goodput: 1.0 }, false);
+            series.push(
+                Point { t: 5.0 * step as f64, batches: step, goodput: 1.0, loss: None },
+                false,
+            );
         }
         assert_eq!(series.recent.len(), POINTS_MAX);
         assert!((POINTS_MAX / 4..=POINTS_MAX).contains(&series.whole.len()));

@@ -153,6 +153,8 @@ pub(crate) struct DiskContents {
 pub struct Span {
     /// The first step of the span.
     pub first: Step,
+    /// When that was committed, in Unix seconds, if the run state has kept it.
+    pub t: Option<u64>,
     /// The last step of the span, inclusive.
     pub last: Step,
     /// The groups that took part in each of these steps.
@@ -242,7 +244,7 @@ mod tests {
         let (groups, mut out) = (vec![GroupId(0)], Vec::new());
         let (batches, events) = (Vec::new(), Vec::new());
         write_steps(
-            &[Span { first, last, groups, events, skipped, batches, redone_steps: None }],
+            &[Span { first, t: None, last, groups, events, skipped, batches, redone_steps: None }],
             &mut out,
         )
         .unwrap();

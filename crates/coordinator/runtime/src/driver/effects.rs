@@ -51,7 +51,9 @@ impl Driver {
                     // Queued messages are sent first, so that the peers sync their disks while we
                     // sync ours.
                     yield_now().await;
+                    let began = std::time::Instant::now();
                     instance.disk.persist(&write)?;
+                    self.recorder.durations.note_log_sync(began.elapsed().as_secs_f64());
                 }
                 (Effect::Applied(applied), _) => instance.snapshots.follow(applied).await,
                 (Effect::ToReplica(peer, message), _) => {
@@ -72,6 +74,13 @@ impl Driver {
                     has_committed |= matches!(change, Change::Committed { .. });
                     self.log_clock.note_entry(log_id, unix_ms);
                     self.recorder.record(run_state, log_id, unix_ms, &change);
+                    let (durations, t) = (&mut self.recorder.durations, unix_ms as f64 / 1000.0);
+                    match instance.coordinator.leader() {
+                        Some(_) => {
+                            durations.observe(run_state, t, self.log_clock.unix_s(), &change)
+                        }
+                        None => durations.interrupt(),
+                    }
                 }
                 (Effect::Rejected { log_id, from, step, why }, Some(run_state)) => {
                     self.recorder.reject(

@@ -203,6 +203,7 @@ fn spans(run_state: &RunState) -> Vec<Span> {
         let from = &skipped[skipped.partition_point(|it| it.step < first)..];
         Span {
             first,
+            t: run_state.annals().time_of(first),
             last,
             groups: steps.groups(first).into_iter().flat_map(|groups| groups.iter()).collect(),
             events: run_state

@@ -16,7 +16,7 @@ use spareline_monitor::{
     rig::Rig,
     status::{
         Condition, CoordinatorRole, CoordinatorStatus, Detail, Resync, State, Status, TierStatus,
-        builder::read_run_state, hosts::count_hosts,
+        builder::read_run_state, hosts::count_hosts, machines::rank_machines,
     },
 };
 
@@ -111,6 +111,7 @@ fn kestrel() -> (Status, Rig) {
     };
     read_run_state(&mut status, &rig.run_state);
     count_hosts(&mut status, &rig.run_state, None, Detail::Hosts);
+    rank_machines(&mut status, &rig.run_state, None);
     status.hosts[3213].condition = Condition::Resyncing;
     status.checkpoints.disks =
         TierStatus { step: Some(Step(3700)), age_steps: status.step.0 - 3700 };
@@ -147,6 +148,9 @@ async fn the_page_tells_the_snapshot_of_a_large_run() {
         "Step 702: resized to 48 groups",
         "Pinned checkpoints: 500",
         "<polyline class=\"throughput\"",
+        "<polyline class=\"loss\"",
+        "<strong>m201</strong>",
+        "1 eviction",
         "&lt;b&gt;kestrel&lt;/b&gt;",
     ] {
         assert!(page.contains(expected), "the page lacks {expected:?}");

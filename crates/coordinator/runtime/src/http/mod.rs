@@ -41,13 +41,14 @@ const DRIVER_TIMEOUT: Duration = Duration::from_secs(3);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 
 const SCRIPT: &str = "text/javascript";
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("../../page/index.html")),
     ("/style.css", "text/css", include_str!("../../page/style.css")),
     ("/main.js", SCRIPT, include_str!("../../page/main.js")),
     ("/chart.js", SCRIPT, include_str!("../../page/chart.js")),
     ("/dom.js", SCRIPT, include_str!("../../page/dom.js")),
     ("/incidents.js", SCRIPT, include_str!("../../page/incidents.js")),
+    ("/machines.js", SCRIPT, include_str!("../../page/machines.js")),
     ("/map.js", SCRIPT, include_str!("../../page/map.js")),
 ];
 
@@ -165,8 +166,10 @@ async fn timeline(State(backend): State<Arc<Backend>>) -> HttpResult<Json<Timeli
 }
 
 async fn metrics(State(backend): State<Arc<Backend>>) -> HttpResult<impl IntoResponse> {
-    let text =
-        metrics::render(&*backend.status(Detail::Summary).await?, &backend.snapshot().await?);
+    let text = metrics::render(
+        &*backend.status(Detail::Overview(None)).await?,
+        &backend.snapshot().await?,
+    );
     Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text))
 }
 

@@ -88,9 +88,12 @@ pub(super) fn restart_hung_hosts(cx: &mut Context) {
             && !view.participates(host)
             && view.session(host).report.activity.phase == HostPhase::Compute
     };
+    // Its trainer would never get to exit, and would keep its machine from being drained.
+    let is_drained = |host| view.is_dismissed(host) && view.is_leaving(host) && view.is_alive(host);
     let hung = view.all_speakers().filter(|&it| {
         waits && view.must_restart(it)
             || view.hangs_in_a_pass(it) && (is_spare(it) || is_left_out(it))
+            || run_state.ending().is_none() && is_drained(it) && view.is_hung(it)
     });
 
     for host in Vec::from_iter(hung) {
