@@ -225,6 +225,8 @@ impl Shape {
         // A host needs as long to list its sums as to sync one.
         shape.spec.timeouts.sum_holder += shape.sum_sync_time * 2;
         shape.spec.timeouts.boot_wait = shape.spec.timeouts.sum_holder + secs(5);
+        // No scheduler kills a simulated host, so a SIGTERM must cost no step, however long that is.
+        shape.spec.timeouts.notice += compute_time * 100;
         if shape.coordinators == 5 {
             shape.spec.bad_coordinator_disks = rng.pick(&[None, Some(2)]);
         }
