@@ -332,6 +332,7 @@ class Options:
         history: str | None,
         credentials: str | None,
         insecure_network: bool,
+        versions: str | None,
     ) -> Options: ...
     def listen_ip(self) -> str: ...
 

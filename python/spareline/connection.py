@@ -9,7 +9,7 @@ import time
 from ipaddress import ip_address
 from pathlib import Path
 
-from spareline import _native, job, launcher, timeouts
+from spareline import _native, job, launcher, timeouts, versions
 from spareline.errors import refusal
 from spareline.tcp_store import StoreServer
 
@@ -68,6 +68,7 @@ class Connection:
             history=setting("HISTORY"),
             credentials=setting("CREDENTIALS"),
             insecure_network=_is_on("INSECURE_NETWORK"),
+            versions=versions.of_machine(),
         )
         ip = options.listen_ip()
         _confine_torch_distributed(ip)

@@ -1,9 +1,11 @@
 """What an operator meets in a PyTorch run: stray signals, slow machines and hangs."""
 
+import json
 from pathlib import Path
 from signal import SIGTERM
 
 from cluster import Cluster
+from cluster.processes import is_running
 
 SCRIPT = Path(__file__).with_name("operating_script.py")
 
@@ -17,3 +19,54 @@ def test_a_host_comes_back_after_a_stray_sigterm_but_not_after_a_drain(cluster: 
     cluster.train(groups=3)
     cluster.command("drain", "h1")
     cluster.until("it had left", lambda: "h1 has left the run before its end" in cluster.output())
+
+
+def test_a_slow_machine_and_a_hang_are_found_and_removed_as_the_runbook_says(cluster: Cluster):
+    def row(host: str) -> dict:
+        rows = map(json.loads, cluster.command("hosts", "--json").splitlines())
+        return next((it for it in rows if it["worst_host"] == host), {})
+
+    def plant_and_find() -> str | None:
+        """On a busy machine another host may get the slot first."""
+        for earlier in cluster.out.glob("slow-*"):
+            if earlier.name != f"slow-{cluster.holder(group=1)}":
+                earlier.unlink()
+        (cluster.out / f"slow-{(host := cluster.holder(group=1))}").touch()
+        rows = map(json.loads, cluster.command("hosts", "--json").splitlines())
+        worst = max(rows, key=lambda it: it["lateness"], default={})
+        return host if worst.get("lateness") and worst["worst_host"] == host else None
+
+    cluster.launch("--groups 3 --spares 2 --coordinators 1", SCRIPT, cluster.out)
+    cluster.train(groups=3)
+    cluster.until("the spares had come", lambda: cluster.status()["host_counts"]["spare"] == 2)
+    assert "most machines have Python 3." in cluster.command("hosts")
+
+    slow = cluster.until("the slow host was named as the latest", plant_and_find)
+    cluster.command("cordon", slow, "--wait")
+    cluster.train(groups=3)
+
+    hung = cluster.holder(group=2)
+    (cluster.out / f"hang-{hung}").touch()
+    cluster.until("it was shown as hung", lambda: row(hung).get("hosts") == {"hung": 1})
+    cluster.until("the log had its frames", lambda: "at stuck_in_my_" in cluster.command("log"))
+    assert "stuck_in_my_kernel" in cluster.command("stacks", hung)
+    assert "stuck_in_my_kernel" in (cluster.dir / f"logs/{hung}.log").read_text()
+    cluster.command("cordon", hung)
+    cluster.command("drain", hung, "--wait")
+    pid = cluster.pids()[hung]
+    cluster.until("its process had ended", lambda: not is_running(pid))
+
+    cluster.train(groups=3)
+    status = cluster.status()
+    assert {it["name"] for it in status["hosts"] if not it["slot"]} == {slow, hung}
+    assert (status["restores"], status["redone_steps"]) == (0, 0)
+
+
+def test_a_host_that_hangs_with_the_gil_still_shows_its_stacks(cluster: Cluster):
+    cluster.launch("--groups 2 --coordinators 1", SCRIPT, cluster.out)
+    cluster.train(groups=2)
+    assert "operating_script.py" in cluster.command("stacks", "h1")
+    (cluster.out / "order").write_text("with the GIL")
+    (cluster.out / "order").rename(cluster.out / "hang-h1")
+    cluster.until("the log had its frames", lambda: "at stuck_in_my_" in cluster.command("log"))
+    assert "stuck_in_my_kernel" in cluster.command("stacks", "h1")

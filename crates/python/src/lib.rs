@@ -11,6 +11,7 @@ pub mod adam;
 mod bindings;
 pub mod digest;
 pub mod exchange;
+pub mod frames;
 pub mod passes;
 mod spread;
 pub mod sweep;

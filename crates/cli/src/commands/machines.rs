@@ -80,7 +80,7 @@ pub fn hosts_of<'a>(status: &'a Status, name: &str) -> Vec<&'a HostStatus> {
 }
 
 pub fn unknown(name: &str) -> Refusal {
-    let cause = format!("this run has no host, machine or domain `{name}`");
+    let cause = format!("this run has no host `{name}`, and no such machine or domain");
     Refusal::new(cause, "`spareline hosts --all` lists them")
 }
 

@@ -95,7 +95,7 @@ fn a_machine_that_is_cordoned_and_drained_gets_no_slot_when_it_starts_again() {
     cluster.start(&["h1"]);
     for command in ["cordon", "uncordon", "drain", "stacks"] {
         assert!(
-            cluster.refusal(&format!("{command} n")).contains("no host, machine or domain `n`")
+            cluster.refusal(&format!("{command} n")).contains("no host `n`, and no such machine")
         );
     }
     cluster.run("cordon m");

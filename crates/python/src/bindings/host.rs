@@ -45,6 +45,7 @@ impl Options {
         history: Option<PathBuf>,
         credentials: Option<PathBuf>,
         insecure_network: bool,
+        versions: Option<String>,
     ) -> PyResult<Self> {
         let placement_hint = match slot {
             Some("spare") => PlacementHint::Spare,
@@ -67,6 +68,7 @@ impl Options {
             history,
             credentials,
             insecure_network,
+            diagnostics: host::Diagnostics::new(versions, super::stacks::read).into(),
             lane_threads: *crate::spread::THREADS,
             ..host::Options::default()
         }))
@@ -146,6 +148,7 @@ impl Host {
         job: (f64, Vec<(String, u64)>, [u64; 3]),
     ) -> PyResult<Self> {
         spareline_cli::log_by_environment().map_err(failure)?;
+        super::stacks::prepare(py)?;
         let (age_s, modules, traits) = job;
         let kinds = [Trait::Code, Trait::Arguments, Trait::Files];
         let modules = modules.into_iter().map(|(name, digest)| (name, Digest(digest))).collect();

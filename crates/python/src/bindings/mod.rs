@@ -10,6 +10,7 @@ mod peer;
 mod privacy;
 mod roster;
 mod snapshot;
+mod stacks;
 mod task;
 mod tensors;
 mod worker;

@@ -17,7 +17,7 @@ impl RunState {
         let may_be_new = matches!(change, CordonChange::CheckFailed(_)) && is_valid_name(name);
         if !(is_listed || may_be_new) && self.assignments.scope_of(name).is_none() {
             return Err(Refusal::new(
-                format!("this run has no host, machine or domain `{}`", one_line(name)),
+                format!("this run has no host `{}`, and no such machine or domain", one_line(name)),
                 "`spareline hosts --all` lists them",
             ));
         }
