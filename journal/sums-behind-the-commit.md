@@ -29,6 +29,16 @@ These are milliseconds for a step in the simulator, with four groups of two rank
 | Log entries a step | 1 | 1, or 2 if it takes over about `sum_write_s` | 1 |
 | A blackout redoes | All since the checkpoint | At most one step | Nothing |
 
+These are real processes, by `experiments/exchange_cost/timeline.py`, without saves, on an otherwise idle VM with 32 AMD EPYC cores and several jobs at once. Each figure is the median step of one run, in ms.
+The jobs shared the memory's bandwidth, which moved an update by up to 50 ms. So read the brackets, which have the time from the end of the exchange to the start of the update.
+
+| Shape | Plain DDP | `"off"` | `"auto"` | `"sync"` |
+|---|--:|--:|--:|--:|
+| `short` | 140 | 160 (8) | 148 (6) | 162 (12) |
+| `clipped` | 633 | 706 (5) | 645 (10) | 656 (21) |
+| `uneven` | 760, 775 | 812 (6) | 814 (12), 832 (13) | 850 (23) |
+| `cpu-bound` | 925, 927 | 917 (4) | 945 (9), 933 (6) | |
+
 ## What each part gains
 
 - **The next commit waits, and not this one.** That is the difference between the last two columns above.

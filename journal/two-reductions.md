@@ -56,3 +56,21 @@ On a GPU it moves 8.3 gradients against 12.4, with two peers in place of 47. So 
 | **Two warm-up passes have differed** | No replay of such a run was ever exact. A GPU that turns noisy only later keeps the ordered exchange, which is merely slower. |
 
 The first commit decides, for good, so that a replay need not ask which steps used which. The first step itself is ordered, and counts as the backend's.
+
+## Side by side over Gloo
+
+With noisy kernels, `short` took 1.27 of plain PyTorch's step, and 1.07 with exact ones. So we timed both reductions with the same kernels, by `experiments/exchange_cost/timeline.py`, without saves.
+Each figure is the median of one run, on an otherwise idle VM with 32 AMD EPYC cores and several jobs at once. In brackets is the time from the end of the pass to the end of the report, which varies less.
+
+| ms | Plain DDP | Ordered | The backend's |
+|---|--:|--:|--:|
+| `short` | 135 | 146 (14) | 169 (39) |
+| `cpu-bound` | 925, 927 | 945 (32), 933 (35) | 953 (59) |
+| `clipped` | 633 | 648 (33) | 703 (36) |
+| `uneven` | 760, 775 | 814 (95), 832 (97) | 810 (92) |
+| `link-bound` | 1,029 | 1,115 (680) | 1,080 (653) |
+
+Gloo's ring takes a dozen hops among four hosts for a bucket of any size, and each wakes threads. The ordered exchange takes two. Our buckets shrink towards the end of the pass, so several rings queued up there.
+The report went round the ring too. Over Gloo it now goes straight to each peer, which took it from 12 ms to 4. The table has that.
+
+**So `"auto"` takes the backend's only on NCCL.** Gloo's wins 3% on a full link and loses up to 16% elsewhere, and its check is weaker. For NCCL the choice still rests on counts: nobody has timed both on several GPUs.
