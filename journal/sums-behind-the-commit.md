@@ -38,6 +38,7 @@ The jobs shared the memory's bandwidth, which moved an update by up to 50 ms. So
 | `clipped` | 633 | 706 (5) | 645 (10) | 656 (21) |
 | `uneven` | 760, 775 | 812 (6) | 814 (12), 832 (13) | 850 (23) |
 | `cpu-bound` | 925, 927 | 917 (4) | 945 (9), 933 (6) | |
+| `slow-disk`, on a busy machine with shared cores | | 2,965 (270) | 3,043 (306) | 3,925 (1,032) |
 
 ## What each part gains
 

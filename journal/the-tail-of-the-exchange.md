@@ -82,3 +82,19 @@ Sharded gradients are now read without asking each one's layout, which took 32 m
 Only a process group in C++ and one fused kernel for each bucket would change that.
 
 `launch-bound` cannot show a gain of a few percent on this VM: plain PyTorch took 723 and 861 ms within one minute, and Spareline 866 and 875.
+
+## Each interface against its plain form
+
+`benchmarks/interfaces/compare.py --turns 1`, with 13 to 16 steps. Each figure is the ratio of the mean steps in one run. **None is from an idle machine.**
+
+| | Small, busy | Small, on a VM whose host was contended | Large, busy | Large, busy, with a cheaper update and store |
+|---|--:|--:|--:|--:|
+| `run.train` | 1.20 | 0.92 | 1.28 | |
+| `run.batches`; a stream | | 0.85; 0.85 | | |
+| Hugging Face | 1.10 | 0.94 | 1.24 | 1.13 |
+| Lightning | 1.08 | 0.96 | 1.35 | 1.15 |
+| torchtitan | 1.20 | | 0.95 | |
+
+The small model's ratios are noise. Processor time says more. The large model has 196 MB of gradient in a step of 1.5 s. Under `run.train` Gloo took 137 ms, as under DDP, the exchange's thread 135, and the stored sums 143, which later fell to 70.
+The exchange keeps up with that pass: in `cpu-bound` at that size its report ended 4 ms after the two reads. The largest gap between interfaces is the update, which takes 165 ms under Lightning and 65 under Hugging Face.
+The integration always gives the optimizer a hook, in which Lightning clips, and any hook rules out the prepared update. To clip by `Run(clip_norm=...)` would change a logged setting of the runs that exist, so that is left.
