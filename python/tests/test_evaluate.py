@@ -125,6 +125,14 @@ def test_a_step_carries_the_very_bits_of_a_total(batches: int):
     assert sorted(map(repr, totals.from_carried(summed).items())) == list(map(repr, total.items()))
 
 
+def test_a_step_whose_groups_have_different_totals_carries_their_mean():
+    def carried(*results: dict) -> dict | None:
+        return totals.from_carried(sum(totals.to_carried(totals.figures_of(it)) for it in results))
+
+    assert carried({"loss": 1.999}, {"loss": 2.003}) == {"loss": pytest.approx(2.001)}
+    assert carried({"a": 1}, {"b": 1}) is None
+
+
 @pytest.mark.parametrize(
     ("options", "words"),
     [
@@ -156,7 +164,8 @@ def test_it_is_called_once_and_before_the_loop(stub):
 
 
 def launch(cluster: Cluster, options: str, **plan: object) -> None:
-    options += f" --hosts-per-group {2 if 'layout' in plan else 1} --checkpoint-every 3"
+    options += f" --hosts-per-group {2 if 'layout' in plan else 1}"
+    options += "" if "--checkpoint-every" in options else " --checkpoint-every 3"
     options += "" if "--coordinators" in options else " --coordinators 1"
     # Some faults wait for each other, so a busy machine must not cost a group before them.
     options += "".join(f" --set timeouts.{it}_min_s=3" for it in ("heartbeat", "blocking", "late"))
@@ -245,4 +254,21 @@ def test_a_mistake_in_the_function_halts_the_run_at_its_step(cluster: Cluster):
 @pytest.mark.skipif(not find_spec("fakegpu"), reason="this needs testing/fakegpu/run")
 def test_a_gpu_rank_that_is_killed_in_its_share_leaves_no_garbage(cluster: Cluster):
     launch(cluster, "--groups 2 --min-groups 1", fault="SIGKILL", layout="fsdp", device="cuda")
+    check_evaluations(cluster)
+
+
+@LONG
+@pytest.mark.parametrize("way", ["resume", "rewind", "from the store"])
+def test_a_run_goes_on_from_a_checkpoint_of_an_evaluated_step(cluster: Cluster, way: str):
+    options = "--groups 2 --min-groups 2 --checkpoint-every 8 --pin-every 8"
+    launch(cluster, options, step=None, steps=8)
+    cluster.finish()
+    if way == "rewind":
+        launch(cluster, options, step=None, steps=10)
+        cluster.finish()
+        options += " --rewind-to 8"
+    if way == "from the store":
+        options += f" --from-store {cluster.dir / 'store'}"
+        cluster.dir = cluster.out / "second"
+    launch(cluster, options, step=None)
     check_evaluations(cluster)

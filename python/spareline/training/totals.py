@@ -12,6 +12,7 @@ None may be infinite, which would count as a fault. A NaN is marked as both infi
 """
 
 import json
+import logging
 import math
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -32,6 +33,8 @@ _NUMBERS_MAX, _KEY_BYTES_MAX = 1024, 4096
 _TERMS, _TERM_BITS = 5, 12
 _INTEGER_MAX, _CARRIED_MAX = 2**53, 2.0**112
 _RETURN_SUMS = 'return sums and counts by name, as in {"loss": loss_sum, "tokens": count}'
+
+_log = logging.getLogger(__name__)
 
 
 def figures_of(result: object) -> Figures:
@@ -109,6 +112,10 @@ def from_carried(summed: Tensor) -> dict[str, Any] | None:
     rows = mean[_KEY_BYTES_MAX:].view(-1, _NUMBERS_MAX)
     above, below = torch.where(rows[_TERMS:] > 0, math.inf, 0)
     numbers = (rows[:_TERMS].sum(0) + above - below).tolist()
+    # Groups can have different totals after a change of leader. An error would fail every replay.
+    if mean[:_KEY_BYTES_MAX].frac().any():
+        _log.warning("on_step gets no evaluation, because a share gave other names the second time")
+        return None
     total = {}
     for key in bytes(mean[:_KEY_BYTES_MAX].int().tolist()).decode().rstrip("\0").splitlines():
         count = math.prod(json.loads(key)[-1])
