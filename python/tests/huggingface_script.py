@@ -41,6 +41,7 @@ def build(library, out: Path, callbacks=(), *, model=None, trainer=None, **chang
     """`library` is `transformers` or Spareline's integration."""
     options = {
         "per_device_train_batch_size": BATCH_SIZE,
+        "per_device_eval_batch_size": BATCH_SIZE,
         "gradient_accumulation_steps": ACCUMULATION,
         "learning_rate": 3e-3,
         # A gradient that is zero but for rounding must not become a whole step.

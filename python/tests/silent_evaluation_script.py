@@ -17,9 +17,19 @@ def evaluate(step: int, is_main: bool) -> None:
         while not (out / "evaluated-6").exists():
             time.sleep(0.1)
         (out / "woke").touch()
+    while library == "shared" and step == 4 and not (out / "struck").exists():
+        time.sleep(0.1)  # This group must not take the other's share too.
+
+
+def with_two_batches(trainer) -> None:
+    trainer.eval_dataset *= 2 * trainer.args.eval_batch_size
 
 
 climb = Climb(out / "model", 20, aim=4, patience=3, while_evaluating=evaluate)
-# Under Lightning, step 4 then ends an epoch.
-result = climb.huggingface() if library == "huggingface" else climb.lightning(min_steps=8)
+if library == "lightning":
+    result = climb.lightning(min_steps=8)  # Step 4 then ends an epoch.
+elif library == "shared":
+    result = climb.huggingface(prepare=with_two_batches)
+else:
+    result = climb.huggingface()
 (out / "result").write_text(json.dumps(result))

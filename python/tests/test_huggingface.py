@@ -49,6 +49,8 @@ def follow(cluster: Cluster, groups: int, ranks: int = 1) -> transformers.Traine
             control.should_training_stop = state.global_step == len(batches)
 
     options = {"trainer": Following, "gradient_accumulation_steps": 1, "max_steps": 10_000}
+    # In an evaluation, the ranks of a group divide by the tokens of all their batches.
+    options["per_device_eval_batch_size"] = script.BATCH_SIZE * ranks
     plain = script.build(transformers, cluster.out / "plain", [Stop()], **options)
     plain.train()
     return plain

@@ -45,7 +45,7 @@ def test_hugging_face_logs_what_the_plain_trainer_does(shared, tmp_path, has_met
         options = {"max_steps": 5, "per_device_eval_batch_size": 3, "metric_for_best_model": None}
         options["learning_rate"] = 0.0  # The two shuffle the training samples differently.
         trainer = huggingface_script.build(library, tmp_path / library.__name__, **options)
-        trainer.eval_dataset = {"long": samples, "short": datasets.Dataset.from_list(samples[:2])}
+        trainer.eval_dataset = {"long": samples, "short": datasets.Dataset.from_list(samples[6:10])}
         if has_metrics:
             trainer.compute_metrics = lambda it: {"median_loss": sorted(it.label_ids[:, -1])[1]}
         trainer.train()
@@ -145,3 +145,12 @@ def test_two_groups_evaluate_at_the_same_time_under_hugging_face(cluster: Cluste
     history = json.loads((cluster.out / "model/trainer_state.json").read_text())["log_history"]
     alone = float((cluster.out / "alone").read_text())
     assert [it["eval_loss"] for it in history if "eval_loss" in it] == pytest.approx([alone])
+
+
+def test_a_main_group_that_hangs_in_its_share_costs_no_save(cluster: Cluster, request):
+    options = "--groups 2 --min-groups 1 --spares 0 --coordinators 1 --set timeouts.late_max_s=3"
+    script = request.path.with_name("silent_evaluation_script.py")
+    cluster.launch(options, script, cluster.out, "shared", "main")
+    cluster.finish()
+    assert (cluster.out / "woke").exists()
+    assert json.loads((cluster.out / "result").read_text())[:3] == [10, 0, 4]

@@ -37,8 +37,10 @@ class SharedLoss:
         self._trainer, self._run = trainer, run
         self._ranks: int = trainer._data_parallel_ranks()
         is_shared = data_parallel_size((0, self._ranks)) > self._ranks and _is_only_a_loss(trainer)
+        given = _datasets(trainer) if is_shared else {}
+        batch_size = trainer.args.eval_batch_size * self._ranks
         #: The datasets that every group has, by the prefix of their metrics.
-        self._datasets = {k: v for k, v in _datasets(trainer).items() if is_shared and _can_cut(v)}
+        self._datasets = {k: v for k, v in given.items() if _can_cut(v, batch_size)}
         #: The loader that the trainer is about to evaluate, and its dataset.
         self._opened: tuple[object, object] = None, None
 
@@ -124,8 +126,9 @@ def _datasets(trainer: Any) -> dict[str, Any]:
     return {} if given is None else {"eval": given}
 
 
-def _can_cut(dataset: object) -> bool:
-    return has_length(dataset) and not isinstance(dataset, IterableDataset)
+def _can_cut(dataset: Any, batch_size: int) -> bool:
+    has_indices = has_length(dataset) and not isinstance(dataset, IterableDataset)
+    return has_indices and len(dataset) > batch_size
 
 
 def _is_only_a_loss(trainer: Any) -> bool:
