@@ -35,3 +35,7 @@ In the test, a host that takes 120 ms where the others take 100 is far below the
 
 So the host waits 2 s for the GIL, and raises the signal only if it does not get it, when no Python is running either. The leader asks for the stacks with
 the eviction. A host could not tell by itself: an update that hangs is never called off. The frames arrive after the eviction is logged, so they are an entry of their own.
+
+## A wrong guess
+
+The time of a commit was first measured against the log's clock, and came out as 0.08 ms beside syncs of 9 ms. That clock is set to each entry's stamp when the entry is applied.

@@ -40,6 +40,14 @@ fn every_coordinator_s_page_tells_of_a_fault() {
     cluster.kill(&["h1"]);
     let reduced = cluster.until("it is reduced", |status| status.state == State::Reduced);
     assert!(reduced.hint.unwrap().contains("start or repair hosts"));
+    eventually("the leader's metrics have the eviction and the step's phases", || {
+        let mut scrapes = COORDINATORS.into_iter().filter_map(|name| cluster.get(name, "/metrics"));
+        scrapes.find(|(_, text)| {
+            let has =
+                |series: &str| text.lines().any(|it| it.contains(series) && !it.ends_with(" 0"));
+            [r#"cause="closed""#, r#"phase="compute""#, "commit_seconds_count"].into_iter().all(has)
+        })
+    });
     for name in COORDINATORS {
         eventually("the page has the leader's status", || {
             let status: Status = serde_json::from_str(&cluster.get(name, "/status")?.1).ok()?;

@@ -20,7 +20,7 @@ pub struct Durations {
     committed_t: Option<f64>,
     /// The checkpoints that are on their way to the store.
     completed_t: BTreeMap<Step, f64>,
-    /// When each absent group last got a new process.
+    /// When each group last got a new process that does not train yet.
     refilled_t: BTreeMap<GroupId, f64>,
 }
 
@@ -58,10 +58,13 @@ impl Durations {
             Change::Catalog(CatalogChange::Durable { step }) => {
                 since(&self.upload, self.completed_t.remove(step))
             }
+            Change::Replacement { slot, .. } => drop(self.refilled_t.insert(slot.group, t)),
             Change::Joined(host) | Change::Assigned { host, .. } if !run_state.is_loading() => {
-                let group = run_state.assignments().host(*host).slot().map(|it| it.group);
-                let absent = group.filter(|&it| !run_state.participants().contains(it));
-                self.refilled_t.extend(absent.map(|group| (group, t)));
+                let Some(slot) = run_state.assignments().host(*host).slot() else { return };
+                match run_state.participants().contains(slot.group) {
+                    true => since(&self.resync, self.refilled_t.remove(&slot.group)),
+                    false => drop(self.refilled_t.insert(slot.group, t)),
+                }
             }
             Change::Participants { participants, entered, .. } => {
                 entered.iter().for_each(|it| since(&self.resync, self.refilled_t.remove(&it)));
@@ -88,7 +91,11 @@ impl Durations {
             ("commit_seconds", "From proposing a commit until a majority has it", &self.commit),
             ("log_sync_seconds", "A write to this coordinator's log", &self.log_sync),
             ("upload_seconds", "From a complete checkpoint until the store has it", &self.upload),
-            ("resync_seconds", "From a group's last new host until it trains again", &self.resync),
+            (
+                "resync_seconds",
+                "From choosing a group's last new host until that trains",
+                &self.resync,
+            ),
         ] {
             registry.register(name, help, histogram.clone());
         }

@@ -140,3 +140,24 @@ impl View<'_> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leader::testing::Cluster;
+
+    #[test]
+    fn the_machines_that_stand_out_change_sides_in_a_rolling_upgrade() {
+        let (run_state, mut it) = (Cluster::new().run_state, Observations::default());
+        let hosts = [0, 9, 18].map(HostId);
+        let mut tell = |host, text: &str| {
+            it.on_diagnosis(&run_state, host, Diagnosis::Versions(text.into()));
+            Vec::from_iter(it.unusual_versions().map(|(machine, text)| (machine, text.to_owned())))
+        };
+        let machine = |nth: usize| run_state.assignments().host(hosts[nth]).machine;
+        assert!(hosts.into_iter().all(|host| tell(host, "old").is_empty()));
+        assert_eq!(tell(hosts[0], "new"), [(machine(0), "new".into())]);
+        assert_eq!(tell(hosts[1], "new"), [(machine(2), "old".into())]);
+        assert_eq!(tell(hosts[2], "new"), []);
+    }
+}

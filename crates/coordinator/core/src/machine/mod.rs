@@ -387,7 +387,7 @@ impl Coordinator {
     }
 
     fn propose(&mut self, now: Now, entry: Entry) {
-        let unix_ms = self.config.started_unix_ms + now.as_millis() as u64;
+        let unix_ms = self.unix_ms(now);
         let data =
             postcard::to_stdvec(&StampedEntry { unix_ms, entry }).expect("entries always encode");
         // If the replica declines, it has stopped leading, and `Output::Following` comes next.
@@ -479,6 +479,11 @@ impl Coordinator {
             }
             self.effects.extend(self.announcement().map(Effect::Broadcast));
         }
+    }
+
+    /// The stamp that an entry gets if it is proposed at this time.
+    pub fn unix_ms(&self, now: Now) -> u64 {
+        self.config.started_unix_ms + now.as_millis() as u64
     }
 
     fn apply(&mut self, now: Now, log_id: LogId, data: &[u8]) {

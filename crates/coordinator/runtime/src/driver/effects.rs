@@ -77,7 +77,9 @@ impl Driver {
                     let (durations, t) = (&mut self.recorder.durations, unix_ms as f64 / 1000.0);
                     match instance.coordinator.leader() {
                         Some(_) => {
-                            durations.observe(run_state, t, self.log_clock.unix_s(), &change)
+                            let now_t =
+                                instance.coordinator.unix_ms(instance.now()) as f64 / 1000.0;
+                            durations.observe(run_state, t, now_t, &change)
                         }
                         None => durations.interrupt(),
                     }

@@ -7,7 +7,12 @@
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use spareline_coordinator_core::{machine::Event, run_state::RunState};
-use spareline_protocol::{Command, EpilogueNews::Running, Refusal};
+use spareline_protocol::{
+    Command,
+    CordonChange::{CheckFailed, CheckPassed},
+    EpilogueNews::Running,
+    Refusal,
+};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
@@ -64,10 +69,12 @@ impl Driver {
                 drop(asker.send(Reply::NotLeader))
             }
             AdminRequest::Command(issued) => {
-                // Launchers repeat these every second, while hosts start or save the model.
+                // Launchers repeat these, while hosts start, save the model or fail a check.
                 if !matches!(
                     issued.command,
-                    Command::HostsStarting | Command::Epilogue { news: Running(_), .. }
+                    Command::HostsStarting
+                        | Command::Epilogue { news: Running(_), .. }
+                        | Command::Cordon { change: CheckFailed(_) | CheckPassed, .. }
                 ) {
                     tracing::info!(command = ?issued.command, "an operator gave a command");
                 }
