@@ -14,6 +14,8 @@ pub(super) struct Deal {
     pub groups: GroupSet,
     /// See [`spareline_protocol::Round::stand_ins`].
     pub stand_ins: Vec<StandIn>,
+    /// The latest new step that a pause has interrupted. A restore does not reset this.
+    pub paused_in: Step,
 }
 
 impl Deal {

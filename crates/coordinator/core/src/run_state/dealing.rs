@@ -89,17 +89,20 @@ impl RunState {
         }
     }
 
-    /// Follows every entry. A pause changes nothing, because groups keep their gradients through it.
+    /// Follows every entry. A pause changes no part, because groups keep their gradients through it.
     pub(super) fn update_deal(&mut self) {
         if !self.are_batches_fixed() {
             self.deal = Deal::default();
             return;
         } else if self.participants.is_empty() {
+            if self.deal.step.1 > self.committed() {
+                self.deal.paused_in = self.deal.step.1;
+            }
             return;
         }
         let former = std::mem::take(&mut self.deal);
         let (step, retry) = ((self.restore, self.position.next()), self.reviews.retry);
-        let groups = self.groups_of_deal(Some(&former).filter(|it| it.step == step));
+        let groups = self.groups_of_deal(&former);
         // A trial saves nothing if another group must compute the part of the one on trial.
         let reviews = &mut self.reviews;
         reviews.checks.retain(|it| !(reviews.on_trial.contains(it.by) && groups.contains(it.by)));
@@ -107,7 +110,7 @@ impl RunState {
         let has_begun = (former.step, former.retry) == (step, retry);
         let stands = has_begun && former.groups == groups;
         let stand_ins = if stands { former.stand_ins.clone() } else { Vec::new() };
-        self.deal = Deal { step, retry, groups, stand_ins };
+        self.deal = Deal { step, retry, groups, stand_ins, paused_in: former.paused_in };
         let relieved = self.deal.give_out(&self.contributors(), &former.stand_ins);
         // Nobody has a pass if the sum is loaded.
         if has_begun && self.loadable_sum().is_none() {
@@ -119,15 +122,18 @@ impl RunState {
     }
 
     /// A step goes back to whole batches if a group arrives that has no part in it, or if a part has cost
-    /// it a second group. That may be the fault of a batch, which must then be found.
-    fn groups_of_deal(&self, so_far: Option<&Deal>) -> GroupSet {
+    /// it a second group or its quorum. That may be the fault of a batch, which must then be found.
+    fn groups_of_deal(&self, former: &Deal) -> GroupSet {
+        let step = self.position.next();
+        let so_far = Some(former).filter(|it| it.step == (self.restore, step));
         let present = self.contributors();
         let holds = |it: &Deal| {
             present.without(&it.groups).is_empty()
                 && it.stand_ins.iter().all(|it| present.contains(it.by))
         };
-        match (self.steps.parts(self.position.next()), self.spec.global_batch, so_far) {
+        match (self.steps.parts(step), self.spec.global_batch, so_far) {
             (Some(logged), ..) => logged.clone(),
+            _ if former.paused_in == step => self.step_batches(),
             (None, GlobalBatch::Balanced, None) => present.clone(),
             (None, GlobalBatch::Balanced, Some(deal)) if holds(deal) => deal.groups.clone(),
             (None, ..) => self.step_batches(),

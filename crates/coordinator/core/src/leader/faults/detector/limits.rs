@@ -242,11 +242,14 @@ fn doubled(time: Duration, times: u32) -> Duration {
     time * (1 << times.min(DOUBLINGS_MAX))
 }
 
-/// Whether the host works on its group's next batch, and the step could go on without that.
+/// Whether the host works on its group's next batch, and on no other that it might have to seek.
 fn loads_own_batch(view: View, host: HostId) -> bool {
     let run_state = view.run_state;
     let is_checker = |check: &Check| Some(check.by) == view.group(host);
-    !run_state.are_batches_fixed() && !run_state.reviews().checks.iter().any(is_checker)
+    let stands_in = run_state.stand_ins().iter().any(|it| Some(it.by) == view.group(host));
+    run_state.position() == run_state.committed()
+        && !(stands_in || run_state.has_pieces())
+        && !run_state.reviews().checks.iter().any(is_checker)
 }
 
 /// How long a checker may take to load another group's batch, if the step can do without it.

@@ -200,7 +200,6 @@ fn add_witnesses(view: View, limits: Limits, batches: &mut [Batch]) {
 }
 
 pub fn own_pass(view: View, (part, by): (Part, GroupId)) -> Option<Batch> {
-    // Only a replay gives a group the batches of others.
     let result = match part.group == by {
         true => own_batch(view, by),
         false => result(view, by, |passes| passes.own_outcome(part.group)),

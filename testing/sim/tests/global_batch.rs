@@ -1,0 +1,107 @@
+//! A global batch that does not shrink. The checker compares every state with that of all batches.
+
+use std::time::Duration;
+
+use crate::staging::{FOR_GOOD, at_step, holder};
+use spareline_coordinator_core::run_state::Change;
+use spareline_protocol::{
+    GlobalBatch::{self, Balanced, Constant},
+    GroupId,
+};
+use spareline_sim::{Disk, Fault, Flaw, Shape, World};
+
+fn start(mode: GlobalBatch, groups: u32) -> World {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(groups, 2) };
+    (shape.has_collectives, shape.own_exchange) = (true, true);
+    (shape.spec.global_batch, shape.spec.relays) = (mode, Some(true));
+    shape.spec.checks.sample_share = 0.0;
+    at_step(shape, 0, 6)
+}
+
+fn kill(world: &mut World, slot: &str) {
+    let node = holder(world, slot);
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+}
+
+/// Whether so many more steps commit within the time of so many passes.
+fn commits(world: &mut World, steps: u64, passes: f64) -> bool {
+    let last = world.committed().0 + steps;
+    world.run_until(Duration::from_secs_f64(passes), |it| it.committed().0 >= last).unwrap()
+}
+
+fn faults(world: &mut World) -> usize {
+    world.take_changes().iter().filter(|it| matches!(it, Change::Fault { .. })).count()
+}
+
+#[test]
+fn an_absent_group_costs_a_whole_pass_or_its_share_and_nobody_is_blamed_for_that() {
+    // With nine groups, only four of the eight that are left get one of the four micro-batches.
+    for (mode, groups, passes) in [(Constant, 5, 2.0), (Balanced, 5, 1.25), (Balanced, 9, 1.25)] {
+        let mut world = start(mode, groups);
+        kill(&mut world, "g1r1");
+        assert!(commits(&mut world, 1, 3.0));
+        assert!(commits(&mut world, 20, 20.0 * (passes + 0.06)), "{mode:?}");
+        assert_eq!(faults(&mut world), 1);
+        assert_eq!(world.run_state().unwrap().unread_batches(), 0);
+    }
+}
+
+#[test]
+fn a_fault_in_mid_step_redoes_only_the_lost_groups_passes() {
+    // The last group stands in for g1, or has a piece of its batch.
+    for (mode, passes) in [(Constant, 1.0), (Balanced, 1.25)] {
+        let mut world = start(mode, 5);
+        kill(&mut world, "g1r1");
+        assert!(commits(&mut world, 3, 9.0));
+        world.run_for(Duration::from_millis(1200)).unwrap();
+        kill(&mut world, "g4r1");
+        assert!(commits(&mut world, 1, passes + 0.4), "{mode:?}");
+    }
+}
+
+#[test]
+fn the_bad_batch_of_an_absent_group_is_the_only_one_skipped() {
+    for (mode, flaw) in [(Constant, Flaw::Raises), (Balanced, Flaw::NotFinite)] {
+        let mut world = start(mode, 4);
+        kill(&mut world, "g1r1");
+        assert!(commits(&mut world, 2, 9.0));
+        world.inflict(Fault::BadBatch(GroupId(1), flaw), FOR_GOOD);
+        assert!(commits(&mut world, 4, 30.0));
+        let skipped = world.run_state().unwrap().steps().skipped().iter();
+        assert_eq!(Vec::from_iter(skipped.map(|it| (it.group, it.batch))), [(GroupId(1), 9)]);
+        assert_eq!(faults(&mut world), 1);
+    }
+}
+
+#[test]
+fn a_balanced_step_that_has_cost_the_quorum_is_tried_again_with_whole_batches() {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(3, 1) };
+    (shape.spec.global_batch, shape.spec.min_groups) = (Balanced, 2);
+    let mut world = at_step(shape, 0, 2);
+    kill(&mut world, "g2r0");
+    assert!(commits(&mut world, 2, 9.0) && world.run_state().unwrap().has_pieces());
+    let crash = Fault::Crash { node: holder(&world, "g1r0"), disk: Disk::Kept, loses_power: false };
+    world.inflict(crash, Duration::from_secs(1));
+    assert!(commits(&mut world, 1, 30.0));
+    assert_eq!(world.run_state().unwrap().steps().parts(world.committed()).unwrap().len(), 3);
+}
+
+#[test]
+fn a_batch_that_never_ends_is_skipped_before_it_has_taken_every_group() {
+    for mode in [Constant, Balanced] {
+        let mut world = start(mode, 8);
+        world.lengthen(GroupId(1), 1, FOR_GOOD);
+        assert!(commits(&mut world, 3, 120.0), "{mode:?}");
+        let run_state = world.run_state().unwrap();
+        assert_eq!(run_state.steps().skipped().len(), 1);
+        assert!(run_state.participants().len() >= 5);
+    }
+}
+
+#[test]
+fn a_host_that_is_late_in_every_step_is_not_excused_in_each() {
+    let mut world = start(Constant, 4);
+    world.inflict(Fault::Slow(holder(&world, "g1r1"), 2), FOR_GOOD);
+    assert!(commits(&mut world, 40, 120.0));
+    assert!(faults(&mut world) < 10);
+}
