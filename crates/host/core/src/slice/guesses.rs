@@ -170,7 +170,7 @@ mod tests {
     use super::*;
     use crate::{
         task::Sum,
-        testing::{at, commit, layout, ms, peer, view},
+        testing::{at, commit, layout, ms, peer, sent, view},
     };
 
     const RIGHT: Bytes = Bytes::from_static(b"good");
@@ -275,6 +275,24 @@ mod tests {
             pair.deliver();
             assert_eq!((pair.sum(), pair.asks_again()), (None, true));
         }
+    }
+
+    #[test]
+    fn what_a_trainer_reduces_is_kept_for_a_standby_only_once_one_has_been_heard_of() {
+        let (mut guesses, mut view, mut out) = (Guesses::default(), view(&[0, 1], 5), Vec::new());
+        let (sums, generation) = (Sums::default(), view.round.generation);
+        view.round.has_standbys = true;
+        guesses.advance(&view, &sums, |_| None, &mut out);
+        guesses.watch_trainer(&view, &layout(), &mut out);
+        assert!(out.is_empty());
+
+        guesses.note_follower(&view);
+        guesses.watch_trainer(&view, &layout(), &mut out);
+        let Some(Effect::WantReducedBlocks(round, blocks)) = out.pop() else { panic!("{out:?}") };
+        assert_eq!(blocks, [(0, 0..4)]);
+        guesses.on_reduced(round, 0, RIGHT, &mut out);
+        guesses.on_request(&view, &sums, peer(2), (generation, at(5), vec![0]), &mut out);
+        assert_eq!(sent(&mut out), [(peer(2), PeerMessage::Guess { at: at(5), block: 0 })]);
     }
 
     #[test]

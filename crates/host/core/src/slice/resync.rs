@@ -43,7 +43,7 @@ const CHUNKS_PER_GRADIENT: u64 = 64;
 const BUSY_LINK_CHUNK_BYTES_MIN: u64 = 64 << 10;
 /// The limits on chunks that are requested or wait to be installed. They are enough to fill a fast
 /// link, and small compared with the state. A larger chunk is fetched alone.
-const WINDOW_BYTES: u64 = 32 << 20;
+const WINDOW_BYTES: u64 = 64 << 20;
 const WINDOW_CHUNKS_MAX: u64 = 64;
 /// When every source has failed, the host waits this long and then tries them all again.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -141,7 +141,12 @@ impl Resync {
             installed: 0,
             installed_in_step: 0,
             expected: Digest::default(),
-            window: 1,
+            // Each step moves a sum over the link, so that much will not come too late.
+            window: if spec.link_mbit == 0 {
+                (chunking.chunks_per_sum as usize).clamp(1, chunking.window_max)
+            } else {
+                1
+            },
             turn,
             // Unless the link is known to be slow, applying a sum takes as long as fetching it.
             restart_below: chunking.chunks_per_sum * if spec.link_mbit == 0 { 2 } else { 1 },
@@ -423,7 +428,7 @@ mod tests {
 
     #[test]
     fn an_update_waits_for_the_chunks_of_the_step_before_it() {
-        let mut resync = twelve_chunks();
+        let mut resync = Resync { window: 1, ..twelve_chunks() };
         install_first(&mut resync);
         let [b, c] = request(&mut resync, ms(0), 7, &[peer(1)])[..] else { panic!() };
         answer(&mut resync, ms(0), 8, c);
@@ -432,6 +437,13 @@ mod tests {
         assert_eq!((resync.take_installable().len(), resync.next_update()), (1, Some(Step(8))));
         resync.on_applied(Step(8));
         assert_eq!(resync.take_installable().len(), 1);
+    }
+
+    #[test]
+    fn more_than_a_sums_worth_is_asked_for_as_soon_as_the_first_chunk_has_come() {
+        let mut resync = twelve_chunks();
+        install_first(&mut resync);
+        assert_eq!(request(&mut resync, ms(0), 7, &[peer(1), peer(2)]).len(), 5);
     }
 
     #[test]

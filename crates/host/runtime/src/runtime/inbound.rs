@@ -56,13 +56,9 @@ impl Inbound {
     pub fn admit(&mut self, connection: Connection, io_threads: &IoThreads) {
         let context = self.context.clone();
         match connection.purpose {
-            Purpose::Lane(call) => {
+            Purpose::Lane(call) | Purpose::Bulk(call) => {
                 let name = self.note_name(call.from.incarnation, &connection.peer_name);
                 io_threads.spawn(read_peer(context, call.from, name, connection));
-            }
-            Purpose::Bulk(call) => {
-                let name = self.note_name(call.from.incarnation, &connection.peer_name);
-                tokio::spawn(read_peer(context, call.from, name, connection));
             }
             Purpose::Relay(_) => {
                 self.member_ids += 1;

@@ -175,8 +175,7 @@ impl Peers {
             }
             context.send(Input::LinkLost { key, serial }).await;
         };
-        let task = if key.bulk { tokio::spawn(work) } else { self.io_threads.spawn(work) };
-        let task = AbortOnDropHandle::new(task);
+        let task = AbortOnDropHandle::new(self.io_threads.spawn(work));
         self.links.insert(key, Link { serial, used_at: Instant::now(), outbox, _task: task });
     }
 }
