@@ -18,18 +18,20 @@ pub struct Stacks {
     pub frames: String,
 }
 
+type ReadStacks = fn() -> Option<Stacks>;
+
 /// The default has nothing to tell.
 #[derive(Debug, Default)]
 pub struct Diagnostics {
     pub(crate) versions: Option<String>,
     /// It is locked while it runs.
-    read_stacks: Mutex<Option<fn() -> Option<Stacks>>>,
+    read_stacks: Mutex<Option<ReadStacks>>,
 }
 
 impl Diagnostics {
     /// Only one host of a machine needs to give its `versions`. `read_stacks` is called on a thread
     /// of its own, and must return even if the trainer hangs.
-    pub fn new(versions: Option<String>, read_stacks: fn() -> Option<Stacks>) -> Self {
+    pub fn new(versions: Option<String>, read_stacks: ReadStacks) -> Self {
         Self { versions, read_stacks: Mutex::new(Some(read_stacks)) }
     }
 
