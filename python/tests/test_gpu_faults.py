@@ -280,8 +280,8 @@ class LaneFaults:
             cluster.send(SIGKILL, self._host(2))
             self._train_without_one()
             cluster.train(groups=self._groups, steps=2)
-        # The eviction, the return, and the two ends of the new host's check. No round was redone.
-        assert cluster.status()["generation"] == generation + 4
+        # The eviction and the return, whose trial needs no round of its own. No round was redone.
+        assert cluster.status()["generation"] == generation + 2
 
     def hanging_connect(self) -> None:
         with self._blaming(1), fault(self._cluster, "connect-hang", self._host(1)):
