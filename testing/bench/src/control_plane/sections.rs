@@ -16,7 +16,7 @@ use crate::stub_host::{self, HostConfig, PoolConfig, Running, wired_crowd};
 const WIRED_POOLS: usize = 4;
 pub const POOLS_MIN: u32 = WIRED_POOLS as u32 + 2;
 /// Scripted members need no turn to connect, so their leads start at about the rate of admission.
-const START_GAP_PER_HOST: Duration = Duration::from_micros(25);
+const START_GAP_PER_HOST: Duration = Duration::from_micros(50);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Sections {

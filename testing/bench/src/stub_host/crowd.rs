@@ -67,6 +67,9 @@ impl Crowd {
             (self.ticks % TICKS_PER_HEARTBEAT..self.members.len()).step_by(TICKS_PER_HEARTBEAT)
         {
             self.act(now, nth, Script::heartbeat);
+            // A real host would repeat its hello before its lead gave it up.
+            self.out
+                .extend((!self.members[nth].1.is_open()).then(|| (nth, Up::Requests(Vec::new()))));
         }
         std::mem::take(&mut self.out)
     }

@@ -59,9 +59,11 @@ impl Leader {
 
     /// The commit, or what a round needs in its place. A pause has no round, but may have failures.
     fn end_round(&mut self, run_state: &RunState) -> Option<Entry> {
-        let Self { shared, step, faults, verification, membership, recovery, .. } = self;
+        let Self { shared, step, admission, faults, verification, membership, recovery, .. } = self;
         let cx = &mut shared.context(run_state);
-        if cx.view().is_paused() {
+        if admission.rush.is_busy(cx.view()) {
+            None
+        } else if cx.view().is_paused() {
             failed_loads::halt(cx.view()).or_else(|| review::restart_failed_groups(cx.view()))
         } else {
             step.propose(cx, Parts { faults, verification, membership, recovery })

@@ -13,6 +13,7 @@ use spareline_protocol::{
 
 use super::{
     Cause, CordonedBy, Cordons, Evidence, Fault, Scope,
+    group_marks::{GroupMarks, KnownMarks},
     machines::{Machines, Slowness},
 };
 use crate::placement::FAILURES_TOLERATED_MAX;
@@ -199,6 +200,8 @@ pub struct Assignments {
     /// Worked out when it is first needed after a change.
     #[serde(skip)]
     shortlists: OnceLock<Shortlists>,
+    #[serde(skip)]
+    marks: KnownMarks,
 }
 
 /// These spare a decision the search among all hosts.
@@ -232,6 +235,7 @@ impl Assignments {
             group_versions: vec![0; groups],
             lane_versions: vec![0; ranks],
             shortlists: OnceLock::new(),
+            marks: KnownMarks::default(),
         }
     }
 
@@ -350,6 +354,22 @@ impl Assignments {
         Lane { rank, version: self.lane_version(rank), peers, domains, machines }
     }
 
+    pub(crate) fn marks(&self, group: GroupId) -> GroupMarks {
+        let records = || self.members(group).iter().flatten().map(|&host| self.host(host));
+        self.marks.get(group, self.assigned_slots.len(), || GroupMarks {
+            has_untried: records().any(|it| it.trust.is_untried),
+            has_tried: records().any(|it| !it.trust.is_untried),
+            has_caught: records().any(|it| it.trust.caught > 0),
+            failed_evaluations_max: records().map(|it| it.failed_evaluations).max(),
+        })
+    }
+
+    /// For a change that may bear on [`Self::marks`].
+    fn host_mut(&mut self, host: HostId) -> &mut HostRecord {
+        self.host(host).slot().into_iter().for_each(|it| self.marks.forget(it.group));
+        &mut self.hosts[host.index()]
+    }
+
     fn peer(&self, host: Option<HostId>) -> Option<Peer> {
         host.map(|host| self.host(host).peer)
     }
@@ -357,8 +377,12 @@ impl Assignments {
     pub(super) fn join(&mut self, identity: Identity, script_version: u32, index: u64) -> HostId {
         let Identity { name, domain, machine, peer, placement_hint, .. } = identity;
         self.shortlists.take();
-        // The hosts of a domain arrive together.
-        let known = self.domains.iter().rposition(|known| *known == domain);
+        // A host mostly returns to its domain, and the hosts of a new one arrive together.
+        let former = self.named(&name).map(|it| self.host(it).domain.0 as usize);
+        let known = former
+            .into_iter()
+            .chain((0..self.domains.len()).rev())
+            .find(|&it| self.domains[it] == domain);
         let domain = DomainId(known.unwrap_or_else(|| {
             self.domains.push(domain);
             self.domains.len() - 1
@@ -443,6 +467,7 @@ impl Assignments {
     }
 
     fn bump_versions(&mut self, slot: Slot, index: u64) {
+        self.marks.forget(slot.group);
         self.bump_group_version(slot.group, index);
         self.bump_lane_version(slot.rank, index);
     }
@@ -477,7 +502,7 @@ impl Assignments {
                 record.failure_count = record.failure_count.saturating_sub(1);
             }
         }
-        let record = &mut self.hosts[host.index()];
+        let record = self.host_mut(host);
         (record.blamed, record.evidence, record.is_excused) = (Some(cause), evidence, false);
         // A run at its quorum tries a caught host again before its quarantine is over. Only a fault
         // after that many steps doubles the quarantine.
@@ -517,14 +542,13 @@ impl Assignments {
     }
 
     pub(super) fn note_failed_evaluation(&mut self, host: HostId) {
-        self.hosts[host.index()].failed_evaluations += 1;
+        self.host_mut(host).failed_evaluations += 1;
     }
 
     /// The group with the least of these is the main one. A machine that cannot evaluate thus hands
     /// that duty on, and a bug in the script soon shows on a second machine.
     pub fn precedence(&self, group: GroupId) -> impl Ord + use<> {
-        let hosts = self.members(group).iter().flatten();
-        (hosts.map(|&host| self.host(host).failed_evaluations).max(), group)
+        (self.marks(group).failed_evaluations_max, group)
     }
 
     pub(super) fn note_unchecked(&mut self, host: HostId, step: Step) {
@@ -533,6 +557,7 @@ impl Assignments {
 
     /// A check has found no fault with the group. It may have `confirmed` its gradient of a step.
     pub(super) fn pass_check(&mut self, group: GroupId, confirmed: Option<Step>) {
+        self.marks.forget(group);
         for host in self.assigned_slots[group.index()].iter().flatten() {
             let trust = &mut self.hosts[host.index()].trust;
             trust.caught = trust.caught.saturating_sub(1);
@@ -542,10 +567,15 @@ impl Assignments {
     }
 
     pub(super) fn set_untried(&mut self, host: HostId, is_untried: bool) {
-        self.hosts[host.index()].trust.is_untried = is_untried;
+        self.host_mut(host).trust.is_untried = is_untried;
     }
 
     pub(super) fn set_group_untried(&mut self, group: GroupId, is_untried: bool) {
+        let GroupMarks { has_untried, has_tried, .. } = self.marks(group);
+        if !(if is_untried { has_tried } else { has_untried }) {
+            return;
+        }
+        self.marks.forget(group);
         for host in self.assigned_slots[group.index()].iter().flatten() {
             self.hosts[host.index()].trust.is_untried = is_untried;
         }
@@ -553,7 +583,7 @@ impl Assignments {
 
     /// Whether a host of the group has been caught, and has not passed as many checks since.
     pub fn is_on_probation(&self, group: GroupId) -> bool {
-        self.members(group).iter().flatten().any(|&host| self.host(host).trust.caught > 0)
+        self.marks(group).has_caught
     }
 
     /// Whether a host of the group was caught computing wrongly, and is still on probation.
@@ -563,6 +593,7 @@ impl Assignments {
 
     /// A step has gone on before the doubt about this group's gradient was settled.
     pub(super) fn owe_check(&mut self, group: GroupId) {
+        self.marks.forget(group);
         for host in self.assigned_slots[group.index()].iter().flatten() {
             let trust = &mut self.hosts[host.index()].trust;
             trust.caught = trust.caught.max(1);
@@ -572,6 +603,7 @@ impl Assignments {
     /// Adds vacant groups, or removes the last ones, which must be vacant.
     pub(super) fn resize(&mut self, groups: u32, index: u64) {
         let ranks = self.lane_versions.len();
+        self.marks = KnownMarks::default();
         self.assigned_slots.resize(groups as usize, vec![None; ranks]);
         self.group_versions.resize(groups as usize, index);
         (0..ranks as u32).for_each(|rank| self.bump_lane_version(Rank(rank), index));

@@ -15,6 +15,8 @@ const CROWD: usize = 256;
 /// It ends once none has come for this long.
 const LULL: Duration = Duration::from_millis(200);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// After a blackout, a look takes 2 µs for each host that has yet to return.
+const REST_PER_SPEAKER: Duration = Duration::from_micros(40);
 
 #[derive(Default)]
 pub(crate) struct Rush {
@@ -43,12 +45,17 @@ impl Rush {
         !self.is_on(view) && self.ends_at.take().is_some()
     }
 
+    /// Whether a rush is on, and no look at the rest of the run is due.
+    pub fn is_busy(&self, view: View) -> bool {
+        self.is_on(view) && view.now < self.look_at
+    }
+
     /// Whether this decision is only about the hosts that arrive. Ask once for each.
     pub fn takes_decision(&mut self, view: View) -> bool {
-        let now = view.now;
-        let takes = self.is_on(view) && now < self.look_at;
+        let takes = self.is_busy(view);
         if !takes {
-            self.look_at = now + LOOK_EVERY;
+            self.look_at =
+                view.now + LOOK_EVERY.max(REST_PER_SPEAKER * view.speaker_count() as u32);
         }
         self.has_decided = takes;
         takes

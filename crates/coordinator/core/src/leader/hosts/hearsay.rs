@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{GroupId, HostId, Now, SectionReport, Sighting, Stride, Timeouts};
+use spareline_protocol::{GroupId, HostId, Now, SectionReport, Sighting, Slot, Stride, Timeouts};
 
 use super::{HostTable, LinkId, View};
 use crate::run_state::RunState;
@@ -131,6 +131,10 @@ impl<'a> View<'a> {
         self.hosts.sections.speakers()
     }
 
+    pub(crate) fn speaker_count(&self) -> usize {
+        self.hosts.speaker_count()
+    }
+
     /// The speakers among a group's hosts, by rank.
     pub(crate) fn speakers(&self, group: GroupId) -> impl Iterator<Item = HostId> + use<'a> {
         let members = self.run_state.assignments().members(group);
@@ -142,6 +146,15 @@ impl<'a> View<'a> {
         let view = *self;
         let speakers = move |group| view.speakers(group).map(move |host| (group, host));
         self.run_state.participants().iter().flat_map(speakers)
+    }
+
+    /// Whether no rank of the section that begins at this slot is heard on another link.
+    pub(crate) fn is_section_on(&self, first: Slot, link: LinkId) -> bool {
+        let size = self.run_state.spec().ranks_per_relay();
+        let ranks = self.hosts.sections.speaking_ranks(first.group);
+        let holder = |rank| self.run_state.assignments().holder(Slot { rank, ..first });
+        let mut hosts = ranks.filter(|it| it.0 / size == first.rank.0 / size).filter_map(holder);
+        hosts.all(|host| self.session(host).link == Some(link))
     }
 
     /// Whether a lead that is heard still covers some of the group's hosts.

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 
 use spareline_protocol::{Generation, HostId, Now, RestoreId, Slot, Step};
 
-use super::{LinkId, View};
 use crate::run_state::{Role, RunState};
 
 /// By each section's first slot, its latest vote.
@@ -49,16 +48,5 @@ impl LatestVotes {
             && since <= vote.generation;
         (is_voter && vote.restore == run_state.restore() && heard_at <= vote.at)
             .then_some(vote.step)
-    }
-}
-
-impl View<'_> {
-    /// Whether no rank of the section that begins at this slot is heard on another link.
-    pub(crate) fn is_section_on(&self, first: Slot, link: LinkId) -> bool {
-        let size = self.run_state.spec().ranks_per_relay();
-        let ranks = self.hosts.sections.speaking_ranks(first.group);
-        let holder = |rank| self.run_state.assignments().holder(Slot { rank, ..first });
-        let mut hosts = ranks.filter(|it| it.0 / size == first.rank.0 / size).filter_map(holder);
-        hosts.all(|host| self.session(host).link == Some(link))
     }
 }

@@ -296,7 +296,7 @@ impl Scheduler<'_> {
         };
         // No group works during a pause, but the run may need this one to go on. One host goes at a
         // time, because all would count on the same spare.
-        let has_quorum = !view.is_paused() || has_quorum_of_stayers(view);
+        let has_quorum = !view.is_paused() || leavers.is_empty() || has_quorum_of_stayers(view);
         let mut has_taken_spare = false;
         let mut can_do_without = |host, slot| {
             let is_replaceable =

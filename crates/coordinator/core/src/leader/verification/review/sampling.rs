@@ -96,15 +96,17 @@ pub fn is_script(run_state: &RunState) -> bool {
 
 /// Whether a script's process in this group [is untried](crate::run_state::Trust::is_untried).
 pub fn is_new(view: View, group: GroupId) -> bool {
-    let is_untried = |host| view.run_state.assignments().host(host).trust.is_untried;
-    is_script(view.run_state) && view.members(group).any(is_untried)
+    is_script(view.run_state) && view.run_state.assignments().marks(group).has_untried
 }
 
 /// Whether new processes have yet to be compared with older ones in this step.
 pub fn has_new_beside_old(view: View) -> bool {
-    let assignments = view.run_state.assignments();
-    let has = |it| view.workers().any(|(_, host)| assignments.host(host).trust.is_untried == it);
-    view.run_state.participants().len() > 1 && is_script(view.run_state) && has(true) && has(false)
+    let marks =
+        || view.run_state.participants().iter().map(|it| view.run_state.assignments().marks(it));
+    view.run_state.participants().len() > 1
+        && is_script(view.run_state)
+        && marks().any(|it| it.has_untried)
+        && marks().any(|it| it.has_tried)
 }
 
 #[cfg(test)]
