@@ -49,6 +49,8 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
         let steady = rig.time_steps(args.steps).await?;
         if !args.setup.no_faults {
             rig.kill_machines_and_domains().await?;
+        }
+        if !args.setup.no_faults || args.setup.scripted {
             rig.kill_the_leader().await?;
         }
         rig.check().await?;

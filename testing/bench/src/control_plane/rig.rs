@@ -49,9 +49,10 @@ pub(super) struct Setup {
     /// that ten times as many fit
     #[arg(long)]
     channels: bool,
-    /// Run only the leads, with scripted members. Those of one section have sockets, and vote last
+    /// Run only the leads, with scripted members. Those of one section have sockets, and vote last. The
+    /// leader is killed at the end
     #[arg(long, requires = "no_faults", conflicts_with_all = ["channels", "listen", "dial_leader_only", "start_within"])]
-    scripted: bool,
+    pub scripted: bool,
     /// Let arriving hosts dial only the first leader. The coordinators share one network interface
     #[arg(long, requires = "no_faults")]
     dial_leader_only: bool,

@@ -34,3 +34,9 @@ pub fn disk_scan_gap(cluster: &ClusterView) -> Duration {
     let shards = cluster.catalog.in_tier(Tier::Disks).map(|it| it.shards.len()).sum();
     gap(cluster, shards) * DISK_SCAN_FACTOR
 }
+
+/// The time between two looks for a checkpoint to restore. A small run needs none.
+pub fn choice_gap(cluster: &ClusterView) -> Duration {
+    let shards = cluster.catalog.restorable().next_back().map_or(0, |it| it.shards.len());
+    Duration::from_millis((shards as u64 / 100).min(250))
+}

@@ -28,6 +28,10 @@ impl CheckpointManager {
     /// For a run that cannot go on without a restore: returns the newest checkpoint that can be
     /// loaded, step 0 for the seed, or `None` if the choice is not made yet.
     pub fn choose_restore(&mut self, now: Now, cluster: &ClusterView) -> Option<Step> {
+        let rests = |it: &Search| now < it.last_asked + super::pace::choice_gap(cluster);
+        if self.is_choosing() && self.search.as_ref().is_some_and(rests) {
+            return None;
+        }
         self.continue_search(now, cluster, Purpose::Restore);
         // Saves are abandoned, because one that completed after the choice would make the choice
         // out of date.
