@@ -117,6 +117,7 @@ test-struck-loops: extension
 	FULL_FAULTS=1 $(PYTEST) --maxprocesses=3 python/tests/test_struck_loops.py
 	FULL_FAULTS=1 $(PYTEST) python/tests/test_bad_data.py -k among_two_groups
 	FULL_FAULTS=1 $(PYTEST) python/tests/test_trainer_records.py
+	FULL_FAULTS=1 $(PYTEST) python/tests/test_evaluate.py
 
 # Random changes of plan and faults on real PyTorch runs. Each seed takes a few minutes.
 SEEDS ?= 1..25
