@@ -29,7 +29,7 @@ pub struct Costs {
     pub rendezvous_s: f64,
     /// The steps that a group misses on top of its resync, the one in flight included.
     pub rejoin_steps: f64,
-    /// The steps for which all groups wait while a returning group's first batch is checked.
+    /// The steps in which a returning group is checked.
     pub check_steps: f64,
     /// The fraction of a link's or a disk's bandwidth that a resync or a restore achieves.
     pub bulk_fraction: f64,

@@ -94,7 +94,7 @@ const ROWS: &[Row] = rows! {
     costs.reconnect_s: Assumed, Some([1.0, 12.0]), "NCCL, with 47 peers for each rank";
     costs.rendezvous_s: Assumed, Some([15.0, 45.0]), "NCCL, with 512 ranks";
     costs.rejoin_steps: Measured, None, "scenarios/one-group.toml";
-    costs.check_steps: Measured, None, "another group computes the batch again";
+    costs.check_steps: Measured, None, "it computes another group's batch";
     costs.bulk_fraction: Measured, Some([0.9, 0.5]), "resyncs and restores over TCP";
     costs.transfer_fraction: Assumed, Some([0.9, 0.3]), "NCCL, from 47 senders";
     costs.bulk_gb_s: Measured, Some([2.4, 1.3]), "a slice of 8 GB on loopback";

@@ -116,13 +116,23 @@ impl Plan {
         (copy_s <= limit_s).then_some(copy_s + self.costs.reconnect_s / 2.0)
     }
 
-    /// How long all groups wait for a group that returns. With long steps it gets a trial in place
-    /// of the check, for which nobody waits.
+    /// The steps of a returning group's check for which all wait, and those that only it misses.
+    /// A whole batch that another group must compute meanwhile leaves a trial nothing to gain.
+    fn check_steps(&self) -> (f64, f64) {
+        match self.cluster.global_batch {
+            GlobalBatch::Constant => (self.costs.check_steps, 0.0),
+            GlobalBatch::Elastic | GlobalBatch::Balanced => (0.0, self.costs.check_steps),
+        }
+    }
+
+    /// How long all groups wait for a group that returns.
     pub(crate) fn return_s(&self) -> f64 {
-        let has_trial = self.cluster.global_batch != GlobalBatch::Constant
-            && self.period_s() >= Timeouts::default().late_max.as_secs_f64() / 2.0;
-        let check_s = if has_trial { 0.0 } else { self.costs.check_steps * self.cluster.step_s };
-        self.transfer_s().unwrap_or(0.0) + check_s
+        self.transfer_s().unwrap_or(0.0) + self.check_steps().0 * self.cluster.step_s
+    }
+
+    /// How long a group that has the state stays out.
+    pub(crate) fn rejoin_s(&self) -> f64 {
+        (self.costs.rejoin_steps + self.check_steps().1) * self.period_s()
     }
 
     /// How long a host takes to receive its slice from its peers. For a transfer that is the step

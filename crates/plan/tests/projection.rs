@@ -4,6 +4,7 @@ use proptest::prelude::*;
 use spareline_plan::{
     Fault, Kind, Loss, Overhead, Plan, Policy, Projection, Source, Target, Trace,
 };
+use spareline_protocol::GlobalBatch;
 use spareline_protocol::{DomainId, Rank};
 
 const DAY_S: f64 = 86_400.0;
@@ -177,13 +178,15 @@ fn a_days_writes_count_the_sums_and_the_checkpoints() {
 }
 
 #[test]
-fn all_groups_wait_for_the_check_of_one_that_returns() {
-    let kept = |check_steps| {
+fn the_check_of_a_returning_group_costs_the_others_only_with_a_constant_batch() {
+    let kept = |global_batch, check_steps| {
         let mut plan = small();
-        plan.costs.check_steps = check_steps;
+        (plan.cluster.global_batch, plan.costs.check_steps) = (global_batch, check_steps);
         Projection::new(plan, &[crash(500.0, Target::AnySlot, 1e9)]).unwrap().share_of_plain
     };
-    assert_near(kept(0.0) - kept(1.0), 1e-3, 1e-6);
+    let cost = |global_batch| kept(global_batch, 0.0) - kept(global_batch, 1.0);
+    assert_near(cost(GlobalBatch::Constant), 1e-3, 1e-6);
+    assert_near(cost(GlobalBatch::Elastic), 1e-3 / f64::from(small().cluster.groups), 1e-6);
 }
 
 #[test]

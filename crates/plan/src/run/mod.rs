@@ -247,8 +247,7 @@ impl<'a> Run<'a> {
         match self.fleet.ready_s(group) {
             _ if self.fleet.occupancy.training.contains(group) => {}
             Some(ready_s) => {
-                let at_s =
-                    ready_s.max(self.now_s) + self.plan.costs.rejoin_steps * self.plan.period_s();
+                let at_s = ready_s.max(self.now_s) + self.plan.rejoin_s();
                 self.rejoining.insert(group, at_s);
                 self.schedule(at_s, Event::Rejoin(group));
             }
