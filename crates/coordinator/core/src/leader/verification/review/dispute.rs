@@ -31,7 +31,7 @@ pub enum Ruling {
     /// No result contradicts the one that would go into the sum.
     Uncontested,
     /// The hosts of `wrong` are at fault, and those of `right` show it.
-    Wrong { wrong: Opinion, right: Opinion },
+    Wrong { wrong: Box<Opinion>, right: Box<Opinion> },
     /// New processes on two hosts differ from an older one.
     NewAgainstOld,
     /// It takes another try, or another machine.
@@ -88,7 +88,7 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, repeats: &Repeats) ->
         // Two machines that took turns in one group would also agree if the script's gradient
         // depended on its group, and not only on its batch.
         if seconds.iter().any(|it| it.by != right.by) || is_outranked {
-            return Ruling::Wrong { wrong: wrong.clone(), right: right.clone() };
+            return Ruling::Wrong { wrong: wrong.clone().into(), right: right.clone().into() };
         }
     }
     if !now[1..].iter().any(|it| agree(own, it)) {
