@@ -294,3 +294,25 @@ fn a_drain_on_a_narrow_link_keeps_no_group_out_of_a_step() {
     }
     assert_ne!(holder(&world, "g1r0"), drained);
 }
+
+/// No host votes for such a sum, so no commit can end the trial.
+#[test]
+fn a_sum_that_overflows_is_skipped_in_a_trial_as_in_any_step() {
+    for has_trial in [false, true] {
+        let shape = Shape { compute_time: secs(12), own_exchange: true, ..shape(3, 1, 1) };
+        let mut world = at_step(shape, 0, 2);
+        if has_trial {
+            world.inflict(crash(holder(&world, "g1r0")), FOR_GOOD);
+        }
+        assert!(is_in_time(&mut world, secs(12)));
+        world.inflict(Fault::BadBatch(GroupId(0), Flaw::Overflows), Duration::ZERO);
+        assert!(is_in_time(&mut world, secs(12)));
+        assert_eq!(world.run_state().unwrap().reviews().on_trial.len(), usize::from(has_trial));
+        world.take_changes();
+        assert!((0..3).all(|_| is_in_time(&mut world, secs(24))), "{has_trial}");
+        let changes = world.take_changes();
+        assert!(changes.iter().any(|it| matches!(it, Change::Skipped(_))), "{changes:#?}");
+        assert!(!changes.iter().any(|it| matches!(it, Change::Fault { .. })), "{changes:#?}");
+        assert_eq!(groups_in_last_step(&world), 3);
+    }
+}

@@ -173,10 +173,17 @@ impl Checker {
 
     /// Whether the group's next batch gives no gradient on any host.
     pub fn next_batch_fails(&self, group: GroupId) -> bool {
-        let flaw = self.flaws.get(&self.replay.position(self.replay.part(group, 0)));
-        flaw.is_some_and(|it| {
-            !matches!(it, Flaw::LossSpike | Flaw::Outlier | Flaw::FirstOfOutliers)
+        self.next_flaw(group).is_some_and(|it| {
+            !matches!(it, Flaw::LossSpike | Flaw::Outlier | Flaw::FirstOfOutliers | Flaw::Overflows)
         })
+    }
+
+    pub fn next_sum_overflows(&self) -> bool {
+        self.participants.iter().any(|it| self.next_flaw(it) == Some(Flaw::Overflows))
+    }
+
+    fn next_flaw(&self, group: GroupId) -> Option<Flaw> {
+        self.flaws.get(&self.replay.position(self.replay.part(group, 0))).copied()
     }
 
     pub fn committed(&self) -> Step {

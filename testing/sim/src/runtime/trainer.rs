@@ -520,6 +520,7 @@ impl World {
                     }
                 }
             }
+            Task::Exchange { .. } if self.checker.next_sum_overflows() => Done::Overflowed,
             Task::Exchange { .. } => {
                 let words = self.exchanged(node, collective_peers);
                 let trainer = &mut self.hosts[node.0].trainer;

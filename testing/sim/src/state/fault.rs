@@ -34,6 +34,8 @@ pub enum Flaw {
     FirstOfOutliers,
     /// Its gradient is reported as zero by its own group, and no other group can read it.
     VanishesUnchecked,
+    /// Its gradient is ordinary, but the trainers' own exchange of its step overflows.
+    Overflows,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

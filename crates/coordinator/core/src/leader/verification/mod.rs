@@ -193,4 +193,5 @@ fn only_ends_trials(view: View, entry: &Entry) -> bool {
         && run_state.contributors().len() >= run_state.spec().min_groups as usize
         && membership.participants == *run_state.participants()
         && membership.faults.len() + membership.moves.len() == 0
+        && !review::has_overflowed(view)
 }

@@ -377,13 +377,15 @@ fn keeps_a_checker(view: View, kept: &GroupSet) -> bool {
 }
 
 fn skip_overflow(view: View) -> Option<Entry> {
+    has_overflowed(view).then(|| skip_step(view, SkipReason::Overflow))
+}
+
+/// Whether the round's sum is not finite, so that its votes will never be complete.
+pub(super) fn has_overflowed(view: View) -> bool {
     let troubled =
         view.run_state.participants().iter().filter(|&it| view.summary(it).has_trouble());
-    let has_overflowed = |host| view.trouble(host) == Some(&TroubleKind::Overflow);
-    troubled
-        .flat_map(|it| view.members(it))
-        .any(has_overflowed)
-        .then(|| skip_step(view, SkipReason::Overflow))
+    let mut hosts = troubled.flat_map(|it| view.members(it));
+    hosts.any(|host| view.trouble(host) == Some(&TroubleKind::Overflow))
 }
 
 fn is_replay(view: View) -> bool {
