@@ -316,3 +316,29 @@ fn a_sum_that_overflows_is_skipped_in_a_trial_as_in_any_step() {
         assert_eq!(groups_in_last_step(&world), 3);
     }
 }
+
+/// Every new process is wrong alike, as if the script kept a value outside the run's state. The checker
+/// allows no wrong step.
+#[test]
+fn the_last_older_group_hands_over_only_after_the_new_ones_are_compared_with_it() {
+    let leavings: [fn(Node) -> Fault; _] = [Fault::Drain, Fault::Terminate];
+    for (leave, is_wrong) in leavings.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        for (min_groups, pass_s) in [(1, 1), (2, 1), (1, 35)] {
+            let shape = Shape { compute_time: secs(pass_s), ..shape(2, 1, min_groups) };
+            let mut world = at_step(Shape { spares_per_domain: 2, ..shape }, 0, 3);
+            let old = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+            for node in world.host_nodes().filter(|it| is_wrong && !old.contains(it)) {
+                world.inflict(Fault::Scale(node, 1), FOR_GOOD);
+            }
+            world.inflict(Fault::Drain(old[0]), FOR_GOOD);
+            world.inflict(leave(old[1]), FOR_GOOD);
+            assert_eq!(world.run_for(secs(20 + 10 * pass_s)), Ok(()), "{min_groups}, {pass_s} s");
+            let run_state = world.run_state().unwrap();
+            let is_noticed = run_state.ending().is_some() || run_state.reviews().counts.caught > 0;
+            assert_eq!(is_noticed, is_wrong, "{min_groups}, {pass_s} s");
+            if !is_wrong {
+                assert!(["g0r0", "g1r0"].iter().all(|it| !old.contains(&holder(&world, it))));
+            }
+        }
+    }
+}

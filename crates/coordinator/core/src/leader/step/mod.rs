@@ -195,6 +195,7 @@ impl StepInFlight {
         let (view, votes) = (cx.hosts.view(now, run_state), cx.hosts.votes());
         let mut next = membership.next_step(view, &digests, faults, recovery);
         next.tried = review::passed(view, results);
+        review::keep_an_older_group(view, &mut next);
         next.trials = verification.trials(view, results, &next);
         let vote_result = VoteResult {
             generation: run_state.generation(),

@@ -41,7 +41,7 @@ pub(crate) use self::{
     },
     results::StepResults,
     sampling::has_new_beside_old,
-    trial::{passed, trials, trials_after_pause},
+    trial::{keep_an_older_group, passed, trials, trials_after_pause},
 };
 use self::{
     compare::{RESULTS_MAX, tolerance_advice},

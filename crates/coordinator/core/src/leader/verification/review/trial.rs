@@ -31,13 +31,8 @@ const GROUPS_TO_KEEP_BATCH_MAX: usize = 4;
 /// another batch shows whether their hosts are slow.
 pub fn trials(view: View, step: &StepResults, next: &Membership, may_die: &GroupSet) -> Vec<Check> {
     let run_state = view.run_state;
-    let has_batch = run_state.contributors();
-    let will_be_new = |&group: &GroupId| {
-        next.moves.iter().any(|to| to.slot.group == group)
-            || !run_state.participants().contains(group)
-            || !has_batch.contains(group) && !next.tried.contains(group) && is_new(view, group)
-    };
-    let (mut new, old): (Vec<_>, Vec<_>) = next.participants.iter().partition(will_be_new);
+    let (mut new, old): (Vec<_>, Vec<_>) =
+        next.participants.iter().partition(|&it| will_be_new(view, next, it));
     // What follows visits every participant, which an ordinary commit must not.
     if new.is_empty() && step.batches.iter().all(|it| it.results.len() == 1) {
         return Vec::new();
@@ -55,6 +50,39 @@ pub fn trials(view: View, step: &StepResults, next: &Membership, may_die: &Group
     let is_needed = new.iter().any(|it| may_die.contains(*it) && !has_had_trial(it));
     new.retain(|it| is_needed && !has_had_trial(it));
     pair(view, new, old, may_die)
+}
+
+/// Puts off the planned departure of the last older group by a step. The new processes that remain could
+/// otherwise be compared with nothing.
+pub fn keep_an_older_group(view: View, next: &mut Membership) {
+    let has_older = next.participants.iter().any(|it| !will_be_new(view, next, it));
+    // A pause logs the older groups' passes instead.
+    if has_older || next.participants.len() < view.quorum() || !is_script(view.run_state) {
+        return;
+    }
+    let may_stay = |&group: &GroupId| {
+        is_proven(view, next, group)
+            && next.participants.iter().any(|it| it != group)
+            && next.faults.iter().all(|it| view.group(it.host) != Some(group))
+    };
+    let may_be_killed = |&it: &_| view.members(it).any(|host| view.session(host).report.leaving);
+    let candidates = view.run_state.participants().iter().filter(may_stay);
+    if let Some(group) = candidates.min_by_key(may_be_killed) {
+        next.participants.insert(group);
+        next.moves.retain(|to| to.slot.group != group);
+        next.replacements.retain(|(slot, _)| slot.group != group);
+    }
+}
+
+fn will_be_new(view: View, next: &Membership, group: GroupId) -> bool {
+    next.moves.iter().any(|to| to.slot.group == group) || !is_proven(view, next, group)
+}
+
+/// Whether the group's present hosts count as older ones once the step has committed.
+fn is_proven(view: View, next: &Membership, group: GroupId) -> bool {
+    let is_on_trial = view.run_state.reviews().on_trial.contains(group);
+    view.run_state.participants().contains(group)
+        && !(is_on_trial && !next.tried.contains(group) && is_new(view, group))
 }
 
 /// Whether a leaving host hands over in a run so small that a step would miss its group's batch.
