@@ -1041,7 +1041,8 @@ def ends(lane_of) -> tuple[Lane, bytes, list[transfer.Transfer]]:
     total = bytes(lane.exchange(lane.announce())[0].total)
     buffer = lane.hosts[1].gradients._buffer
     for memory in [buffer._on_gpu, buffer._handed_over, *buffer._free]:
-        memory.zero_()
+        if memory is not None:
+            memory.zero_()
     parts = [(it.gradients._rounds._active.lane, it.gradients._buffer, it) for it in lane.hosts]
     return lane, total, [transfer.Transfer(on, [1], buffer, host) for on, buffer, host in parts]
 
@@ -1073,6 +1074,16 @@ def test_a_transfer_brings_the_state_and_the_sum_to_a_gpu_that_lags(ends, what_l
         monkeypatch.setattr(transfer._Concatenated, "write", late_write)
     assert bytes(run_transfer(lane, ends).total) == total
     assert bits(lane.hosts[1].last.detach()) == bits(lane.hosts[0].last.detach())
+
+
+@pytest.mark.parametrize("kind", ["cpu"])
+def test_a_transferred_sum_is_not_clipped_by_the_norm_of_an_aborted_round(ends):
+    lane, _, (sender, receiver) = ends
+    with ThreadPoolExecutor(2) as pool:
+        pool.submit(sender.send, lane.hosts[0].state, 0)
+        received = pool.submit(receiver.receive, lane.hosts[1].state).result(PATIENCE_S)
+    gradients, total = lane.hosts[1].gradients, Sum([received.total], 2)
+    assert gradients.staged(total) is None and gradients.staged_norm(total) is None
 
 
 @ONLY_ON_NCCL

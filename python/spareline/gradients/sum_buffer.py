@@ -149,12 +149,15 @@ class SumBuffer:
             while self._unshown and ((event := self._unshown[0][2]) is None or event.query()):
                 show(*self._unshown.popleft()[:2])
 
-    def hand_over(self) -> _native.Bytes:
-        """Lends the finished sum to the host, which may keep it for steps. Then it comes back."""
+    def hand_over(self, *, is_staged: bool = True) -> _native.Bytes:
+        """Lends the finished sum to the host, which may keep it for steps. Then it comes back.
+
+        A sum from a transfer is not staged, since the latest round's norms are not its own.
+        """
         block, self._block = self._block, None
         assert block is not None
         self._forget_unshown()
-        self._handed_over, view = block, block.numpy()
+        self._handed_over, view = block if is_staged else None, block.numpy()
         weakref.finalize(view, self._free.append, block)
         total = _native.Bytes(view)
         self._mirrored = None if self._on_gpu is None else total

@@ -96,7 +96,7 @@ class Transfer:
             self._buffer.stream.wait_for(record_event(self._buffer.device))
             wait_for_device(self._buffer.mark_final(0, len(total)), self._lane.check)
         state_bytes = header.outline_bytes + header.tensor_bytes
-        return Received(header.digest, state_bytes, self._buffer.hand_over())
+        return Received(header.digest, state_bytes, self._buffer.hand_over(is_staged=False))
 
     def _share(self, own: _Header) -> _Header:
         """The first sender's header. Every host finds the same if the senders' states differ."""
