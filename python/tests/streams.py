@@ -129,6 +129,7 @@ def main() -> None:
         batch_id, numbers = run.batch_id, batch[0] if args.unlendable else batch
         line = [batch_id.group, batch_id.batch, batch_id.rank, numbers.tolist(), run.group]
         is_bad = (batch_id.group, batch_id.batch) == (1, args.nan_at)
+        is_bad |= (args.out / f"{name}.nan").exists() and not run.is_warmup_pass
         (loss_of(model, numbers) * (torch.nan if is_bad else 1)).backward()
         numbers.zero_()  # A step that is redone must not see this.
         while (args.out / f"{name}.hang").exists() and not run.is_warmup_pass:

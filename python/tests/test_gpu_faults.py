@@ -275,13 +275,15 @@ class LaneFaults:
         assert self._cluster.status()["generation"] == generation, "a communicator was thrown away"
 
     def slow_connect_after_a_kill(self) -> None:
-        cluster, generation = self._cluster, self._cluster.status()["generation"]
+        cluster, before = self._cluster, self._cluster.status()
         with self._blaming(2), fault(cluster, "connect-slow", self._host(0), content="4500"):
             cluster.send(SIGKILL, self._host(2))
             self._train_without_one()
             cluster.train(groups=self._groups, steps=2)
         # The eviction and the return, whose trial needs no round of its own. No round was redone.
-        assert cluster.status()["generation"] == generation + 2
+        after = cluster.status()
+        assert after["generation"] == before["generation"] + 2
+        assert after["checks"]["recomputed"] == before["checks"]["recomputed"] + 1
 
     def hanging_connect(self) -> None:
         with self._blaming(1), fault(self._cluster, "connect-hang", self._host(1)):

@@ -476,6 +476,22 @@ def test_a_skipped_batch_moves_the_position_and_a_check_does_not(cluster: Cluste
     check(cluster, 2, 1, lambda index, epoch: build(StreamShard(index, 2, epoch, 0)))
 
 
+def test_a_witness_loses_no_batch_while_it_computes_that_of_a_group_on_probation(cluster: Cluster):
+    streams.write_files(cluster.out)
+    options = "--groups 4 --min-groups 2 --spares 0 --set checks.sample_share=0"
+    cluster.launch(options, streams.__file__, cluster.out)
+    cluster.train(groups=4)
+    (order := cluster.out / f"{cluster.holder(1)}.nan").touch()
+    cluster.until("the host was caught", lambda: cluster.status()["checks"]["caught"])
+    order.unlink()
+    cluster.train(groups=4, steps=25)
+    cluster.stop()
+    assert any(1 in it and len(it) < 4 for it in cluster.commits().values())
+    assert not cluster.skipped()
+    build = streams.shuffled_in_blocks(cluster.out, workers=2)
+    check(cluster, 4, 1, lambda index, epoch: build(StreamShard(index, 4, epoch, 0)))
+
+
 _DAMAGED = """
 import sys, torch, spareline
 
