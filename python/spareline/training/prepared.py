@@ -179,6 +179,11 @@ class PreparedUpdate:
     def takes_digests(self) -> bool:
         return self._is_on_cpu
 
+    @property
+    def needs_no_memory(self) -> bool:
+        groups = (group for each in self._optimizers for group in each.param_groups)
+        return not self._other_types and all(group.get("fused") for group in groups)
+
     def covers(self, flags: Sequence[float]) -> bool:
         """`flags` says which parameters have a gradient."""
         return not any(flags[number] for number in self._without_state)
@@ -201,7 +206,7 @@ class PreparedUpdate:
             one_pass.step(optimizer.param_groups[nth], gradients, flags, factor)
             for (optimizer, nth), one_pass in self._passes.items()
         ]
-        sweep, numbers = _native.Sweep(self._words), count()
+        sweep, numbers = _native.Sweep(self._words, self._threads), count()
         if self._counts:
             torch_compat.foreach_copy_(self._copied_counts, self._counts)
         for optimizer, groups in zip(self._optimizers, self._batches, strict=True):

@@ -36,9 +36,10 @@ pub struct Sweep(sweep::Sweep);
 #[pymethods]
 impl Sweep {
     #[new]
-    fn new(batches: Vec<[Words; 2]>) -> Self {
+    fn new(batches: Vec<[Words; 2]>, torch_threads: usize) -> Self {
         let count = batches.len();
-        let helpers = (*THREADS - 1).min(count / BATCHES_PER_HELPER_MIN);
+        // Each of PyTorch's operators waits for all of its threads, so none may lose its core.
+        let helpers = THREADS.saturating_sub(torch_threads).min(count / BATCHES_PER_HELPER_MIN);
         let digest = move |batch: usize| batches[batch].each_ref().map(|it| digest_all(&it.0));
         Self(sweep::Sweep::begin(count, helpers, digest))
     }

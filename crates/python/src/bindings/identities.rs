@@ -30,13 +30,17 @@ pub fn instances<'py>(
     objects: &Bound<'py, PyList>,
     bases: Vec<Bound<'py, PyType>>,
 ) -> Vec<Bound<'py, PyAny>> {
-    let is_instance = |object: &Bound<'_, PyAny>| {
-        // SAFETY: both are types, which their instance and `bases` keep alive.
-        bases.iter().any(
-            |base| unsafe { ffi::PyType_IsSubtype(object.get_type_ptr(), base.as_type_ptr()) } != 0,
-        )
-    };
-    objects.iter().filter(is_instance).collect()
+    // SAFETY: no Python code runs, so the list keeps its length, its items and their types.
+    unsafe {
+        // Each object misses the cache. In a loop that does nothing else, those misses overlap.
+        let at = |index| ffi::PyList_GetItem(objects.as_ptr(), index as isize);
+        let items: Vec<_> = (0..objects.len()).map(at).collect();
+        let kinds: Vec<_> = items.iter().map(|&item| ffi::Py_TYPE(item)).collect();
+        let is_wanted =
+            |kind| bases.iter().any(|it| ffi::PyType_IsSubtype(kind, it.as_type_ptr()) != 0);
+        let found = items.into_iter().zip(kinds).filter(|&(_, kind)| is_wanted(kind));
+        found.map(|(item, _)| Bound::from_borrowed_ptr(objects.py(), item)).collect()
+    }
 }
 
 /// Takes a dict, and Python's lock. It calls no Python code, so the borrowed items stay alive. To
