@@ -52,7 +52,8 @@ def one_transfer_per_rank(cluster: Cluster, group: int, ranks: int) -> Iterator[
     found = sorted((it["group"], it["rank"], it["is_transfer"]) for it in copies)
     assert found == [(group, rank, True) for rank in range(ranks)]
     (step,) = {it["step"] for it in copies}
-    assert [group in cluster.commits()[step + later] for later in (1, 2)] == [False, True]
+    # The step of the transfer, the group's trial, and its first batch.
+    assert [group in cluster.commits()[step + n] for n in (1, 2, 3)] == [False, False, True]
 
 
 @contextmanager
