@@ -23,10 +23,10 @@ fn kill(world: &mut World, slot: &str) {
     world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
 }
 
-/// Whether so many more steps commit within the time of so many passes.
-fn commits(world: &mut World, steps: u64, passes: f64) -> bool {
+/// Whether so many more steps commit within so many seconds. A plain pass takes one.
+fn commits(world: &mut World, steps: u64, seconds: f64) -> bool {
     let last = world.committed().0 + steps;
-    world.run_until(Duration::from_secs_f64(passes), |it| it.committed().0 >= last).unwrap()
+    world.run_until(Duration::from_secs_f64(seconds), |it| it.committed().0 >= last).unwrap()
 }
 
 fn faults(world: &mut World) -> usize {
@@ -84,6 +84,18 @@ fn a_balanced_step_that_has_cost_the_quorum_is_tried_again_with_whole_batches() 
     world.inflict(crash, Duration::from_secs(1));
     assert!(commits(&mut world, 1, 30.0));
     assert_eq!(world.run_state().unwrap().steps().parts(world.committed()).unwrap().len(), 3);
+}
+
+#[test]
+fn a_host_that_hangs_again_beside_a_lone_group_costs_under_30_s() {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(3, 1) };
+    (shape.spec.global_batch, shape.compute_time) = (Balanced, Duration::from_secs(8));
+    let mut world = at_step(shape, 0, 2);
+    kill(&mut world, "g2r0");
+    assert!(commits(&mut world, 1, 20.0));
+    world.run_for(Duration::from_secs(3)).unwrap();
+    world.inflict(Fault::Hang { node: holder(&world, "g0r0"), is_deaf: false }, FOR_GOOD);
+    assert!((0..3).all(|_| commits(&mut world, 1, 3.0 * 8.0 + 30.0)));
 }
 
 #[test]

@@ -12,6 +12,8 @@
 //! **A group's passes are only ever added to.** Its ranks hear of a change at different times, and must
 //! enter the same collectives. So a group restarts if one of its passes changes or is taken away.
 
+use std::time::Duration;
+
 use spareline_protocol::{GlobalBatch, GroupId, GroupSet, Part, StandIn, Step, StepSize};
 
 use super::{RunState, deal::Deal};
@@ -37,10 +39,20 @@ impl RunState {
         has_own.then_some(group).into_iter().chain(others.map(|it| it.of))
     }
 
-    /// Whether the parts of the step in flight have pieces of absent groups' batches. A pass may then
-    /// be up to twice as long as another, and one that fails does not show which batch is at fault.
+    /// Whether the parts of the step in flight have pieces of absent groups' batches. A pass that fails
+    /// then does not show which batch is at fault.
     pub fn has_pieces(&self) -> bool {
         self.spec.global_batch == GlobalBatch::Balanced && self.shared_out().next().is_some()
+    }
+
+    /// By how much a part may outlast one that takes `pass`. It may have one micro-batch more, and that
+    /// may be a whole batch.
+    pub fn unevenness(&self, pass: Duration) -> Duration {
+        let shared = if self.has_pieces() { self.shared_out().count() as u32 } else { 0 };
+        match self.deal.groups.len() as u32 {
+            parts if parts == 0 || shared.is_multiple_of(parts) => Duration::ZERO,
+            parts => pass / (1 + shared / parts),
+        }
     }
 
     /// The groups that have a part in the round in flight.

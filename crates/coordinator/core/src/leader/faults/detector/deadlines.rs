@@ -117,7 +117,8 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
         finished.filter_map(|it| view.speakers(it).filter_map(time).max()).collect();
     let hosts = || working.iter().flat_map(|group| view.speakers(group));
     let compute = median(times.iter().copied()).or_else(|| median(hosts().filter_map(time)));
-    let compute = compute.map(|it| it * (1 + u32::from(run_state.has_pieces())));
+    let uneven = run_state.unevenness(compute.unwrap_or_default());
+    let margin_max = view.timeouts().late_max.max(uneven * 5 / 4);
     let is_blocked = |host| view.activity(host).waits_for == Some(Blocker::Collective);
     let is_comparable = compute.is_some() || !step.is_zero() && hosts().any(is_blocked);
     let progress = StepProgress { finished: times.len(), total: working.len(), pass: compute };
@@ -133,6 +134,7 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
         }));
         if is_comparable {
             let margin = margin(view, group, progress);
+            let margin = (margin + uneven).min(margin_max).max(margin);
             let is_pending = |&it: &_| {
                 // A host whose pass has failed waits for the leader's review.
                 !(view.has_gradient(it)

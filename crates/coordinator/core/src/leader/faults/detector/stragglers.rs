@@ -65,7 +65,7 @@ impl Stragglers {
             |&(slot, took): &(Slot, Duration)| Some(self.passes.get(&slot.group)?.abs_diff(took));
         let unevenness = median(groups.iter().filter_map(change)).unwrap_or_default() * 2;
         let least = Timeouts::STRAGGLER_MIN.max(unevenness);
-        let usual = peers_took * (1 + u32::from(run_state.has_pieces()));
+        let usual = peers_took + run_state.unevenness(peers_took);
         let limit = usual + pays_from.max(peers_took / 4).max(least);
         // All wait for a stand-in, however fast its link is.
         let senders = run_state.spec().ranks().filter_map(|it| votes.laggard(it));
