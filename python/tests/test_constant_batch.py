@@ -1,5 +1,6 @@
 """With a global batch that does not shrink, the weights do not depend on the faults."""
 
+import os
 from dataclasses import replace
 
 import pytest
@@ -13,6 +14,7 @@ from spareline import BatchId, Microbatches
 from spareline._native import Task
 from spareline.data.loader import BatchLoader
 from spareline.data.microbatches import DealtMicrobatches, Piece
+from test_gpu_faults import OPTIONS
 from trainer_faults import use_stub
 from twins import strike_and_compare
 
@@ -23,6 +25,15 @@ def test_a_constant_batch_has_the_same_bits_through_pauses_a_kill_and_a_blackout
 
 def test_a_balanced_batch_from_a_stream_differs_only_by_rounding(cluster: Cluster):
     strike_and_compare(cluster, "balanced", "stream", "")
+
+
+@pytest.mark.skipif(
+    not (torch.cuda.is_available() and "FULL_FAULTS" in os.environ),
+    reason="`make test-fakegpu-full` runs this",
+)
+@pytest.mark.parametrize("mode", ["constant", "balanced"])
+def test_faults_do_not_change_the_weights_on_gpus(cluster: Cluster, mode: str):
+    strike_and_compare(cluster, mode, "function --device cuda", "kill", OPTIONS)
 
 
 @pytest.fixture

@@ -15,7 +15,8 @@ GROUPS = 3
 
 
 class Twins:
-    def __init__(self, cluster: Cluster, mode: str, script: str) -> None:
+    def __init__(self, cluster: Cluster, mode: str, script: str, options: str = "") -> None:
+        self._options = options
         self.cluster, self._mode, self._script = cluster, mode, script.split()
         self._ranks = 2 if "--fsdp" in script else 1
 
@@ -69,12 +70,14 @@ class Twins:
 
     def _launch(self, cluster: Cluster, options: str, *more: str) -> None:
         shape = f"--groups {GROUPS} --hosts-per-group {self._ranks} --coordinators 1"
-        options = f"{shape} --checkpoint-every 0 {options}"
+        options = f"{shape} --checkpoint-every 0 {options} {self._options}"
         cluster.launch(options, CONSTANT_SCRIPT, cluster.out, *self._script, *more)
 
 
-def strike_and_compare(cluster: Cluster, mode: str, script: str, faults: str) -> None:
-    twins = Twins(cluster, mode, script)
+def strike_and_compare(
+    cluster: Cluster, mode: str, script: str, faults: str, options: str = ""
+) -> None:
+    twins = Twins(cluster, mode, script, options)
     twins.launch()
     cluster.train(GROUPS, 1)
     with twins.paused(2, 0):

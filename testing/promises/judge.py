@@ -13,7 +13,7 @@ import rollbacks
 
 from cluster import machine_of
 
-IDS = [f"B{i}" for i in range(1, 19)] + [f"D{i}" for i in range(1, 89)]
+IDS = [f"B{i}" for i in range(1, 19)] + [f"D{i}" for i in range(1, 90)]
 
 
 def load(folder):
