@@ -181,6 +181,7 @@ def test_the_bits_are_the_same_on_several_threads(tmp_path, monkeypatch, runs, n
         optim.AdamW,
         optim.Adam,
         partial(optim.Adam, betas=(0.3, 0.5), **DECAY),
+        partial(optim.Adam, betas=(0.5, 0.9), weight_decay=1e-50),
         partial(optim.AdamW, lr=1, betas=(0.0, 0.95), eps=0.1, weight_decay=0),
     ],
 )

@@ -93,10 +93,12 @@ fn add(left: [u64; 3], right: [u64; 3]) -> [u64; 3] {
 struct Scalars {
     factor: f32,
     /// A decay that is added to the gradient.
-    pull: f32,
+    pull: Option<f32>,
     /// An interpolation starts from the nearer end, which is usually the old mean.
     starts_from_mean: bool,
     slope: f32,
+    /// It differs only in the sign of a zero, which a digest sees.
+    left_over_slope: f32,
     square_kept: f32,
     square_share: f32,
     root_of_correction: f32,
@@ -115,9 +117,10 @@ impl Scalars {
         let starts_from_mean = share.abs() < 0.5;
         Self {
             factor,
-            pull: pull as f32,
+            pull: (pull != 0.0).then_some(pull as f32),
             starts_from_mean,
             slope: if starts_from_mean { share } else { share - 1.0 },
+            left_over_slope: if starts_from_mean { share } else { -(1.0 - share) },
             square_kept: betas.1 as f32,
             square_share: (1.0 - betas.1) as f32,
             root_of_correction: root(correction(betas.1)) as f32,
@@ -131,14 +134,18 @@ impl Scalars {
     fn moments(&self, values: [Float; 4], is_left_over: bool) -> (Float, Float) {
         let [weight, mean, square, gradient] = values.map(f32::from_le_bytes);
         let scaled = gradient * self.factor;
-        let gradient = if self.pull != 0.0 { weight.mul_add(self.pull, scaled) } else { scaled };
+        let gradient = match self.pull {
+            Some(pull) => weight.mul_add(pull, scaled),
+            None => scaled,
+        };
         let start = if self.starts_from_mean { mean } else { gradient };
         let square = if is_left_over {
             square.mul_add(self.square_kept, self.square_share * gradient * gradient)
         } else {
             (self.square_share * gradient).mul_add(gradient, square * self.square_kept)
         };
-        (self.slope.mul_add(gradient - mean, start).to_le_bytes(), square.to_le_bytes())
+        let slope = if is_left_over { self.left_over_slope } else { self.slope };
+        (slope.mul_add(gradient - mean, start).to_le_bytes(), square.to_le_bytes())
     }
 
     #[inline(always)]

@@ -85,6 +85,8 @@ class _Sample:
         values = random.normal(size=shape) * 10 ** random.uniform(-3, 0, shape)
         values[1:] *= 10 ** random.uniform(-9, 2, shape[1])
         values[0, ::2], values[2] = 0, values[2] ** 2
+        values[1, ::3] *= 0  # Zeros keep their signs, which a digest sees.
+        values[3, ::5] *= 0
         self._first = values.astype(np.float32)
         self._values = np.stack([self._first] * 2)
         self._counts = np.zeros((2, len(sizes)), np.float32)
