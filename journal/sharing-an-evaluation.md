@@ -48,6 +48,9 @@ Hugging Face's loss is a mean of the batches' means, so the parts have the very 
 
 - We expected a main group that hangs in its part to be handled by the rule for owed work. That rule left the step to the late owner, since the quorum needed the other group, and the total was never logged.
   An owner that is still in the evaluation has not begun that work, so it now always loses the step.
+- The leader remembered who was in an evaluation. A group that hangs there asks a new leader nothing, so its step was again left to it. The host now reports that.
+- A part was dealt again without limit, so one that killed its process took every group, and again after each restore. Like owed work it now gets three tries, across restores.
+  A halt would let three faults of machines stop the run. Exceptions do not count, since they halt it anyway, on the weights that are to be evaluated.
 - A total may be NaN, which a step must not carry. It travels as two flags.
 
 ## A logger, and a dead worker

@@ -21,7 +21,7 @@ import spareline
 SAMPLES = 12
 
 out, plan = Path(sys.argv[1]), json.loads(sys.argv[2])
-device = plan.get("device", "cpu")
+device, is_first_life = plan.get("device", "cpu"), not (out / "struck").exists()
 if device == "cuda":
     torch.cuda.set_device(int(os.environ["LOCAL_RANK"]))
 torch.nn.init.zeros_((model := torch.nn.Linear(1, 2, bias=False).to(device)).weight)
@@ -49,10 +49,12 @@ def strike(index: int, count: int) -> None:
         return wait_until(lambda: len(list(out.glob("begun-*"))) == count)
     if fault == "bug":
         raise KeyError("a mistake in the evaluation")
+    if fault == "fatal":
+        return signal.raise_signal(signal.SIGKILL) if index == count - 1 else None
     if struck.exists() or (layout and torch.distributed.get_rank() == 0):
         return None
     if "in_main" in plan and run.is_main_group != plan["in_main"]:
-        return wait_until(struck.exists)
+        return wait_until((out / plan.get("others_await", "struck")).exists)
     if "in_main" not in plan and index < count - 1:
         return None
     struck.write_text(str(os.getpid()))
@@ -84,6 +86,9 @@ def body(batch: torch.Tensor) -> None:
         with (out / "evaluated").open("a") as file:
             line = [commit.step, totals["height"] / SAMPLES, totals["seen"].tolist()]
             print(json.dumps(line), file=file)
+    if commit and commit.step == plan.get("blackout") and is_first_life:
+        (out / "struck").touch()
+        signal.raise_signal(signal.SIGKILL)
 
 
 run = spareline.Run(model, optimizer, state={"plateau": plateau}, on_step=on_step)

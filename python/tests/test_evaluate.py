@@ -92,6 +92,15 @@ def test_a_main_group_that_the_run_has_left_behind_does_the_rest_alone(stub, mon
     assert train()[-1].evaluation == after(4)
 
 
+def test_training_goes_on_without_an_evaluation_that_is_given_up(stub, monkeypatch):
+    monkeypatch.setattr(stub_host._Host, "ask_about_evaluation", lambda *_: "given up")
+    seen: list[spareline.Commit] = []
+    commits = train(lambda *_: pytest.fail("it must not run again"), on_step=seen.append)
+    assert (
+        [it.evaluation for it in commits] == [it.previous_evaluation for it in seen] == [None] * 4
+    )
+
+
 def test_a_share_draws_the_same_numbers_whatever_its_group_has_done_before(stub, monkeypatch):
     def draw(index: int, count: int) -> dict:
         return {str(index): torch.rand(())}
@@ -209,6 +218,15 @@ def test_all_groups_evaluate_at_the_same_time(cluster: Cluster, plan: dict):
         ),
         pytest.param("--groups 1", {"step": 12}, id="alone in the last step", marks=LONG),
         pytest.param("--groups 1 --stored-sums off", {}, id="before a restore", marks=LONG),
+        pytest.param(
+            "--groups 2 --min-groups 1 --set global_batch=constant", {}, id="constant", marks=LONG
+        ),
+        pytest.param(
+            "--groups 2 --min-groups 1 --set relays=true",
+            {"layout": "fsdp"},
+            id="in sections",
+            marks=LONG,
+        ),
     ],
 )
 def test_a_share_whose_process_is_killed_counts_once(cluster: Cluster, options: str, plan: dict):
@@ -232,6 +250,34 @@ def test_a_group_that_hangs_in_its_share_is_left_behind_and_replaced(cluster: Cl
     assert len(cluster.commits()[9]) == 1
     cluster.train(groups=2)
     check_log(cluster)
+
+
+@LONG
+def test_a_new_leader_knows_that_the_main_group_hangs_in_its_share(cluster: Cluster):
+    options = "--groups 2 --min-groups 1 --coordinators 3 --set timeouts.late_max_s=4"
+    launch(cluster, options, fault="hang", steps=None, in_main=True, others_await="go")
+    cluster.until("the evaluation", (cluster.out / "struck").exists)
+    cluster.send(signal.SIGKILL, cluster.leader())
+    (cluster.out / "go").touch()
+    cluster.until("step 13", lambda: 13 in cluster.commits())
+    check_log(cluster)
+
+
+@LONG
+def test_a_share_that_kills_every_process_is_given_up(cluster: Cluster):
+    launch(cluster, "--groups 2 --min-groups 1", fault="fatal")
+    cluster.finish()
+    assert {it[0]: it[1] for it in lines(cluster.out / "evaluated")} == {4: 4.0, 12: 8.5}
+    assert "step 8 goes without its shared evaluation" in cluster.output()
+
+
+@LONG
+@pytest.mark.parametrize("sums", ["auto", "off"])
+def test_a_replay_gives_on_step_the_same_totals(cluster: Cluster, sums: str):
+    options = f"--groups 2 --min-groups 2 --checkpoint-every 100 --stored-sums {sums}"
+    launch(cluster, options, step=None, blackout=10)
+    check_evaluations(cluster)
+    assert (cluster.out / "struck").exists()
 
 
 @LONG

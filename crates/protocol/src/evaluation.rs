@@ -43,4 +43,6 @@ pub enum EvaluationAnswer {
     Total(Figures),
     /// The run has left that step, and the leader does not have its total.
     Over,
+    /// Several groups in turn were lost in one part, so training goes on without a total.
+    GivenUp,
 }

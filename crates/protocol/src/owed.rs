@@ -25,4 +25,6 @@ pub struct FollowUp {
     pub awaits: Option<Step>,
     /// Whether it asks for the step even if the owner is only late, and may yet finish.
     pub takes_from_late_owner: bool,
+    /// The step of a shared evaluation that it has begun, and whose end it has not heard of.
+    pub evaluates: Option<Step>,
 }

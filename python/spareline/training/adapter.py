@@ -75,7 +75,8 @@ class Adapter:
         """`run.evaluate` for a trainer that decides by itself when to evaluate the latest step.
 
         The groups that call this with the same name share the work, so one is enough. It returns
-        the totals, or `None` in another group than the main one that has been left behind.
+        the totals, or `None` if they are given up. So it does in a group that has been left behind,
+        unless that is the main one.
         """
         return self._loop.shared_evaluation.share(name, function)
 

@@ -2,7 +2,8 @@
 
 A group takes part once it has applied the step, inside `run.step`. One that has got the weights in
 another way, as by a restore, does so before its next pass. Nobody computes a gradient without the
-total, so no fault can replace the weights before every part is done.
+total, so no fault can replace the weights before every part is done. The leader gives up only if
+several groups in turn are lost in one part.
 """
 
 import inspect
@@ -45,6 +46,11 @@ _UNEVEN = (
     "hint: if the model is sharded, give each share the same number of batches"
 )
 
+_GIVEN_UP = (
+    "step {step} goes without its shared evaluation, since three groups in turn were lost in one "
+    "share\nhint: look in their logs for a crash or a hang, and see whether they ran out of memory"
+)
+
 _log = logging.getLogger(__name__)
 
 
@@ -60,6 +66,15 @@ class _Id(NamedTuple):
     parts: int
 
 
+class _Outcome(NamedTuple):
+    total: Figures | None
+    #: The run has gone on without this group. If not, a missing total has been given up.
+    has_dropped_out: bool = False
+
+
+_DROPPED_OUT = _Outcome(None, has_dropped_out=True)
+
+
 class SharedEvaluation:
     def __init__(
         self,
@@ -73,8 +88,8 @@ class SharedEvaluation:
         self._trainer, self._position, self._link = trainer, position, link
         self._follow_up, self._crashes, self._halting = follow_up, crashes, halting
         self._plan: _Plan | None = None
-        #: The plan's latest total, by the step in the log and the digest of the state.
-        self._latest: dict[tuple[int, int | None], Figures] = {}
+        #: The plan's latest outcome, by the step in the log and the digest of the state.
+        self._latest: dict[tuple[int, int | None], _Outcome] = {}
         #: What the coming pass carries for `on_step`.
         self._carried = self._nothing = totals.to_carried(None)
 
@@ -97,8 +112,9 @@ class SharedEvaluation:
         """Adds the evaluation if one is due. `None` if this group has dropped out of it."""
         if self._plan is None or commit.step % self._plan.every:
             return commit
-        if (total := self._planned_total(self._plan, commit.log_step, commit.step)) is None:
-            return None
+        total, has_dropped_out = self._planned_total(self._plan, commit.log_step, commit.step)
+        if total is None:
+            return None if has_dropped_out else commit
         # A blackout must not undo the weights that the body is about to export or to judge.
         with self._link.reporting("user_code"):
             await_sum(self._link.host)
@@ -109,9 +125,9 @@ class SharedEvaluation:
         self._carried, updates = self._nothing, task.step - task.unused_steps - 1
         if self._plan is None or updates == 0 or updates % self._plan.every:
             return True
-        total = self._planned_total(self._plan, task.step - 1, updates)
+        total, has_dropped_out = self._planned_total(self._plan, task.step - 1, updates)
         self._carried = totals.to_carried(total)
-        return total is not None
+        return not has_dropped_out
 
     def with_total(self, metrics: Metrics) -> Metrics:
         if self._plan is None or self._trainer.setup.on_step is None:
@@ -119,50 +135,49 @@ class SharedEvaluation:
         carried = self._carried if self._trainer.setup.rank == 0 else self._nothing
         return replace(metrics, stats={**metrics.stats, totals.CARRIED: carried})
 
-    def _planned_total(self, plan: _Plan, log_step: int, updates: int) -> Figures | None:
+    def _planned_total(self, plan: _Plan, log_step: int, updates: int) -> _Outcome:
         trainer, sharding = self._trainer, self._trainer.sharding
         key = log_step, trainer.known.digest
         try:
             if self._any_rank(log_step, key not in self._latest):
-                total = self._total(_NAME, plan.function, plan.parts, log_step, updates)
-                self._latest = {} if total is None else {key: total}
+                outcome = self._total(_NAME, plan.function, plan.parts, log_step, updates)
+                self._latest = {} if outcome.has_dropped_out else {key: outcome}
         except (GroupBroken, Exception) as error:
             if sharding is None or not sharding.is_caused_by_a_lost_rank(error):
                 raise
             self._follow_up.abandon()
             sharding.discard_pass()
             trainer.clear()
-            return None
-        return self._latest.get(key)
+            return _DROPPED_OUT
+        return self._latest.get(key, _DROPPED_OUT)
 
     # For `Adapter.share_evaluation`.
 
     def share(self, name: str, function: EvaluateShare) -> dict[str, Any] | None:
         log_step, updates = self._position.log_step, self._position.step
-        total = self._total(name, function, None, log_step, updates)
+        total = self._total(name, function, None, log_step, updates).total
         return None if total is None else totals.for_script(total)
 
     # One evaluation.
 
     def _total(
         self, name: str, function: EvaluateShare, parts: int | None, log_step: int, updates: int
-    ) -> Figures | None:
-        """`None` if the run has gone on without this group, and nobody needs its result."""
+    ) -> _Outcome:
         trainer = self._trainer
         assert trainer.slot is not None
         with self._evaluating(name, updates):
             weights = derive_seed(name, *self._gather(trainer.known.digest))
             this = _Id(log_step, weights, parts or trainer.slot.groups)
             compute = cache(partial(self._compute, function, this.parts))
-            total = self._work_for_leader(this, compute)
+            outcome = self._work_for_leader(this, compute)
             # This group may be the only one that will ever log the step.
-            if total is None and any(self._gather(trainer.is_main_group)):
-                total = totals.add(map(compute, range(this.parts)))
-            if total is not None:
-                totals.for_script(total)  # A refusal must come before a step carries the total.
-        return total
+            if outcome.has_dropped_out and any(self._gather(trainer.is_main_group)):
+                outcome = _Outcome(totals.add(map(compute, range(this.parts))))
+            if outcome.total is not None:
+                totals.for_script(outcome.total)  # A refusal must come before a step carries it.
+        return outcome
 
-    def _work_for_leader(self, this: _Id, compute: Callable[[int], Figures]) -> Figures | None:
+    def _work_for_leader(self, this: _Id, compute: Callable[[int], Figures]) -> _Outcome:
         host, finished, heard_at = self._link.host, None, time.monotonic()
         while True:
             is_asker = self._trainer.setup.rank == 0
@@ -176,9 +191,12 @@ class SharedEvaluation:
                 case int(part):
                     finished, heard_at = (part, compute(part)), time.monotonic()
                 case dict(total):
-                    return total
+                    return _Outcome(total)
                 case "over":
-                    return None
+                    return _DROPPED_OUT
+                case "given up":
+                    _warn(_GIVEN_UP.format(step=self._position.step))
+                    return _Outcome(None)
                 case "wait" if host.has_ended():
                     launcher.report("at_work")
             # The wait has an end, because the leader gives this group any part that is stuck.
@@ -231,7 +249,7 @@ class SharedEvaluation:
 
     def _gather_results(self, value: Any) -> list[Any]:
         """A rank with a batch more than this one would wait for it in the model's collectives."""
-        (timer := threading.Timer(_UNEVEN_AFTER_S, _warn_of_uneven_shares)).start()
+        (timer := threading.Timer(_UNEVEN_AFTER_S, _warn, [_UNEVEN])).start()
         try:
             return self._gather(value)
         finally:
@@ -247,9 +265,9 @@ class SharedEvaluation:
 
 
 @cache
-def _warn_of_uneven_shares() -> None:
-    _log.warning(_UNEVEN)
-    launcher.report({"warning": _UNEVEN})
+def _warn(text: str) -> None:
+    _log.warning(text)
+    launcher.report({"warning": text})
 
 
 def _check_takes_a_share(function: object) -> None:

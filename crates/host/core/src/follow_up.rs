@@ -1,7 +1,7 @@
 //! This host's part in [what follows a step](spareline_protocol::Owed): telling the leader how far
 //! the script is, holding back a pass for the owner, and giving the script a step whose owner is lost.
 
-use spareline_protocol::{FollowUp, Owed, Step};
+use spareline_protocol::{EvaluationAnswer, EvaluationId, FollowUp, Owed, Step};
 
 use super::{
     task::Task,
@@ -17,6 +17,8 @@ pub struct FollowUps {
     awaited: Option<Step>,
     /// The latest step that the script was given again, and in which handover.
     repeated: Option<(Step, u32)>,
+    /// The shared evaluation that the script is in. One that hangs there cannot tell a new leader.
+    evaluation: Option<EvaluationId>,
 }
 
 impl FollowUps {
@@ -36,9 +38,19 @@ impl FollowUps {
         self.repeated = Some((step, handover));
     }
 
+    pub fn on_evaluating(&mut self, id: EvaluationId) {
+        self.evaluation = Some(id);
+    }
+
+    pub fn on_evaluation_answer(&mut self, id: EvaluationId, answer: &EvaluationAnswer) {
+        let goes_on = matches!(answer, EvaluationAnswer::Take(_) | EvaluationAnswer::Wait);
+        self.evaluation.take_if(|it| *it == id && !goes_on);
+    }
+
     pub fn report(&self, view: &ClusterView) -> Option<FollowUp> {
         let awaits = self.awaited.filter(|_| self.is_waiting(view));
-        self.script.map(|it| FollowUp { awaits, ..it })
+        let evaluates = self.evaluation.map(|it| it.step);
+        self.script.map(|it| FollowUp { awaits, evaluates, ..it })
     }
 
     pub fn is_waiting(&self, view: &ClusterView) -> bool {

@@ -354,6 +354,7 @@ impl Host {
             Some(EvaluationAnswer::Total(figures)) => figures.into_py_any(py),
             Some(EvaluationAnswer::Wait) => "wait".into_py_any(py),
             Some(EvaluationAnswer::Over) => "over".into_py_any(py),
+            Some(EvaluationAnswer::GivenUp) => "given up".into_py_any(py),
             None => Ok(py.None()),
         }
     }

@@ -14,32 +14,40 @@ use super::{View, context::Context};
 
 /// The earlier ones are for groups that were left behind in them.
 const KEPT_MAX: usize = 16;
+/// A part may itself be what ends its processes, and must not keep the run at its step for ever.
+const LOSSES_MAX: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Evaluations(VecDeque<Evaluation>);
 
 struct Evaluation {
-    /// Another script may evaluate the same weights after a restore.
-    key: (RestoreId, EvaluationId),
+    id: EvaluationId,
+    restore: RestoreId,
     parts: Vec<Part>,
     /// The hosts that have nothing to do, and since when.
     idle: BTreeMap<HostId, Now>,
+    is_given_up: bool,
 }
 
 #[derive(Clone)]
 enum Part {
     Open,
-    Taken { by: Incarnation, group_version: Option<u64> },
+    Taken { by: Incarnation, group_version: Option<u64>, losses: u32 },
     Done(Figures),
 }
 
 impl Evaluations {
-    pub fn on_request(&mut self, cx: &mut Context, host: HostId, request: EvaluationRequest) {
+    /// Nothing is given up in a step after which the script `has_raised`. That passes, or halts the run.
+    pub fn on_request(
+        &mut self,
+        cx: &mut Context,
+        host: HostId,
+        request: EvaluationRequest,
+        has_raised: bool,
+    ) {
         let id = request.id;
-        let (answer, audience) = self.answer(cx.view(), host, request);
-        let goes_on = matches!(answer, EvaluationAnswer::Take(_) | EvaluationAnswer::Wait);
+        let (answer, audience) = self.answer(cx.view(), host, request, has_raised);
         for host in audience {
-            cx.hosts.told(host).to_evaluate = goes_on.then_some(id.step);
             cx.tell(host, Notice::Evaluation(id, answer.clone()));
         }
     }
@@ -49,17 +57,27 @@ impl Evaluations {
         view: View,
         host: HostId,
         EvaluationRequest { id, finished }: EvaluationRequest,
+        has_raised: bool,
     ) -> (EvaluationAnswer, Vec<HostId>) {
-        let key = (view.run_state.restore(), id);
+        let restore = view.run_state.restore();
         let is_current = id.step == view.run_state.position();
-        if is_current && self.0.iter().all(|it| it.key != key) {
+        if is_current && self.0.iter().all(|it| it.id != id) {
             self.0.truncate(KEPT_MAX - 1);
-            let parts = vec![Part::Open; id.parts.into()];
-            self.0.push_front(Evaluation { key, parts, idle: BTreeMap::new() });
+            let (parts, idle) = (vec![Part::Open; id.parts.into()], BTreeMap::new());
+            self.0.push_front(Evaluation { id, restore, parts, idle, is_given_up: false });
         }
-        let Some(evaluation) = self.0.iter_mut().find(|it| it.key == key) else {
+        let Some(evaluation) = self.0.iter_mut().find(|it| it.id == id) else {
             return (EvaluationAnswer::Over, vec![host]);
         };
+        if evaluation.is_given_up {
+            return (EvaluationAnswer::GivenUp, vec![host]);
+        }
+        // Another script may evaluate the same weights after a restore. The losses still count.
+        if std::mem::replace(&mut evaluation.restore, restore) != restore {
+            let done = evaluation.parts.iter_mut().filter(|it| matches!(it, Part::Done(_)));
+            done.for_each(|it| *it = Part::Open);
+            evaluation.idle.clear();
+        }
         if let Some((part, figures)) = finished
             && let Some(part) = evaluation.parts.get_mut(usize::from(part))
             && !matches!(part, Part::Done(_))
@@ -71,7 +89,8 @@ impl Evaluations {
             let waiting = std::mem::take(&mut evaluation.idle);
             return (EvaluationAnswer::Total(total), waiting.into_keys().collect());
         }
-        (if is_current { evaluation.deal(view, host) } else { EvaluationAnswer::Over }, vec![host])
+        let answer = is_current.then(|| evaluation.deal(view, host, has_raised));
+        (answer.unwrap_or(EvaluationAnswer::Over), vec![host])
     }
 }
 
@@ -89,24 +108,27 @@ impl Evaluation {
         Some(total)
     }
 
-    fn deal(&mut self, view: View, host: HostId) -> EvaluationAnswer {
+    fn deal(&mut self, view: View, host: HostId, has_raised: bool) -> EvaluationAnswer {
         let assignments = view.run_state.assignments();
         let asker = assignments.host(host).peer.incarnation;
         // A part that waits for a service is silent in every group, and ends at about the same time.
         let patience = view.timeouts().late_max / 4;
         let has_waited = view.now >= self.idle[&host] + patience;
-        let is_at_work = |taker: HostId, version| {
-            // An eviction changes the version. The end of the run takes it away, and stops no script.
-            view.is_alive(taker)
-                && view.run_state.group_version_of(taker).is_none_or(|it| Some(it) == version)
-                && !(has_waited && view.session(taker).report.activity.elapsed >= patience)
+        // An eviction changes the version. The end of the run takes it away, and stops no script.
+        let unless_lost = |by, version| {
+            assignments.by_incarnation(by).filter(|&taker| {
+                view.is_alive(taker)
+                    && view.run_state.group_version_of(taker).is_none_or(|it| Some(it) == version)
+            })
         };
+        let is_silent =
+            |taker| has_waited && view.session(taker).report.activity.elapsed >= patience;
         // The asker may not have heard the last answer.
         let is_own = |part: &Part| matches!(*part, Part::Taken { by, .. } if by == asker);
         let is_free = |part: &Part| match *part {
             Part::Open => true,
-            Part::Taken { by, group_version } => {
-                !assignments.by_incarnation(by).is_some_and(|it| is_at_work(it, group_version))
+            Part::Taken { by, group_version, .. } => {
+                unless_lost(by, group_version).is_none_or(is_silent)
             }
             Part::Done(_) => false,
         };
@@ -114,8 +136,18 @@ impl Evaluation {
         let Some(part) = own.or_else(|| self.parts.iter().position(is_free)) else {
             return EvaluationAnswer::Wait;
         };
+        let losses = match self.parts[part] {
+            Part::Taken { by, group_version, losses } => {
+                losses + u32::from(unless_lost(by, group_version).is_none())
+            }
+            _ => 0,
+        };
+        if losses >= LOSSES_MAX && !has_raised {
+            self.is_given_up = true;
+            return EvaluationAnswer::GivenUp;
+        }
         let group_version = view.run_state.group_version_of(host);
-        self.parts[part] = Part::Taken { by: asker, group_version };
+        self.parts[part] = Part::Taken { by: asker, group_version, losses };
         self.idle.remove(&host);
         EvaluationAnswer::Take(part as u16)
     }
@@ -125,7 +157,7 @@ impl Evaluation {
 mod tests {
     use spareline_protocol::{
         Digest,
-        EvaluationAnswer::{Over, Take, Total, Wait},
+        EvaluationAnswer::{GivenUp, Over, Take, Total, Wait},
         HostPhase, Step,
     };
 
@@ -158,7 +190,7 @@ mod tests {
             let finished = finished.map(|(part, value)| (part, loss(value)));
             let view = self.0.leader.view(NOW, &self.0.run_state);
             let host = self.0.host(&format!("g{group}r0"));
-            self.1.answer(view, host, EvaluationRequest { id, finished })
+            self.1.answer(view, host, EvaluationRequest { id, finished }, false)
         }
     }
 
@@ -186,6 +218,28 @@ mod tests {
             assert_eq!(it.ask(0, Some((1, 10.0))), Wait);
             assert_eq!(it.ask(4, Some((1, 20.0))), Wait);
             assert_eq!(it.ask(2, Some((2, 100.0))), Total(loss(111.0)));
+        }
+    }
+
+    #[test]
+    fn a_part_that_has_cost_three_groups_is_dealt_no_more() {
+        let mut it = Dealer::new();
+        for (lost, next, answer) in [(1, 3, Take(1)), (3, 4, Take(1)), (4, 5, GivenUp)] {
+            it.0.silent(&format!("g{lost}r0"), 60_000);
+            assert_eq!(it.ask(next, None), answer);
+        }
+        assert_eq!(it.ask(2, Some((2, 100.0))), GivenUp);
+        assert_eq!(it.ask(4, Some((1, 10.0))), GivenUp);
+    }
+
+    #[test]
+    fn a_part_that_raises_is_dealt_until_the_run_halts() {
+        let Dealer(mut cluster, mut evaluations) = Dealer::new();
+        for (lost, next) in [("g1r0", "g3r0"), ("g3r0", "g4r0"), ("g4r0", "g5r0")] {
+            cluster.silent(lost, 60_000);
+            let view = cluster.leader.view(NOW, &cluster.run_state);
+            let request = EvaluationRequest { id: ID, finished: None };
+            assert_eq!(evaluations.answer(view, cluster.host(next), request, true).0, Take(1));
         }
     }
 

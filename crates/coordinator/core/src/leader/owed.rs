@@ -59,7 +59,8 @@ pub(super) fn is_handed_to_other(view: View, host: HostId) -> bool {
 
 /// Whether a rank 0 is in a shared evaluation. Its script gets the step only after that.
 fn is_evaluating(view: View, host: HostId) -> bool {
-    view.holding(host).is_some_and(|it| view.session(host).told.to_evaluate == Some(it.step))
+    let step = view.session(host).report.follow_up.and_then(|it| it.evaluates);
+    view.holding(host).is_some_and(|it| step == Some(it.step))
 }
 
 fn after_loss(view: View, debt: &Debt) -> Option<Settlement> {

@@ -73,7 +73,8 @@ impl Leader {
                 cx.clock.wake_now();
             }
             (Request::Evaluation(request), Some(host)) => {
-                self.evaluations.on_request(cx, host, request)
+                let has_raised = self.job.has_script_raised_after(request.id.step);
+                self.evaluations.on_request(cx, host, request, has_raised)
             }
             (Request::AwaitSum(step), Some(host)) => {
                 cx.storage.sums.writes.on_script_waiting(host, step)

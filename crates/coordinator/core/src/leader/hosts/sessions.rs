@@ -64,8 +64,6 @@ pub(crate) struct Told {
     pub sum_keeper: Option<Option<Peer>>,
     pub witness: Option<Peer>,
     pub spares_to_ping: Vec<Peer>,
-    /// The step of a shared evaluation in which it was told to compute or to wait, until that is over.
-    pub to_evaluate: Option<Step>,
 }
 
 /// What a host has reported under one version of its group.

@@ -89,6 +89,10 @@ impl Job {
         }
     }
 
+    pub fn has_script_raised_after(&self, step: Step) -> bool {
+        self.script_errors.has_any_after(step)
+    }
+
     pub fn on_evaluated(&mut self, block: &str) {
         self.script_errors.note_evaluated(block);
     }

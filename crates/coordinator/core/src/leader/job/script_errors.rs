@@ -133,6 +133,11 @@ impl ScriptErrors {
         }
     }
 
+    /// Whether the script has raised between this step and its next pass.
+    pub fn has_any_after(&self, step: Step) -> bool {
+        self.0.iter().any(|((_, is_in_pass), it)| !is_in_pass && it.step == step)
+    }
+
     /// Describes an exception between steps that seems not to have passed.
     pub fn recurring(&self, run_state: &RunState) -> Option<String> {
         let committed = run_state.committed();
