@@ -3,7 +3,7 @@
 
 use spareline_protocol::*;
 
-use crate::script::{digest, mix};
+use crate::hashes::{digest, mix};
 
 const STATE_BYTES: u64 = 6_000_000_000_000;
 

@@ -15,7 +15,7 @@ use spareline_net::Frame;
 use spareline_protocol::*;
 
 use crate::{
-    hosts::index_of,
+    link::index_of,
     meter::LIVE_BYTES,
     world::{Ev, Input, World},
 };

@@ -3,10 +3,12 @@
 //! It sends the leader what a real one sends, keeps no lists of peers, and never times out.
 
 mod disk;
+mod hashes;
 mod news;
 mod script;
 
 pub use self::{
+    hashes::mix,
     news::News,
-    script::{Pace, Script, Timer, Turn, mix},
+    script::{Pace, Script, Timer, Turn},
 };

@@ -6,6 +6,7 @@
 mod args;
 mod driver;
 mod hosts;
+mod link;
 mod meter;
 mod phases;
 

@@ -16,7 +16,7 @@ use spareline_protocol::*;
 
 use crate::{
     args::Args,
-    hosts::{Host, Link},
+    link::{Host, Link},
     meter::Meter,
 };
 

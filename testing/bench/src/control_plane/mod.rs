@@ -6,6 +6,7 @@ mod plot;
 mod rig;
 mod sections;
 mod shape;
+mod share;
 mod steady;
 pub mod stub_pool;
 

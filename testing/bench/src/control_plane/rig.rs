@@ -14,9 +14,10 @@ use spareline_protocol::{CheckPolicy, RunSpec, Step};
 use tokio::time::sleep;
 
 use super::{
-    sections::{POOLS_MIN, Sections},
+    sections::POOLS_MIN,
     shape::{SLOTS_PER_DOMAIN, Shape},
-    stub_pool::{Share, StubPool},
+    share::{Sections, Share},
+    stub_pool::StubPool,
 };
 use crate::{
     cluster::{COORDINATORS, Cluster, Process, Reach, Site, until},

@@ -6,24 +6,17 @@
 use std::{net::IpAddr, time::Duration};
 
 use anyhow::Result;
-use serde::{Deserialize, Serialize};
+
 use spareline_leader_load::Pace;
 use spareline_protocol::{Identity, PlacementHint};
 
-use super::stub_pool::{Share, config_of};
+use super::share::{Sections, Share, config_of};
 use crate::stub_host::{self, HostConfig, PoolConfig, Running, wired_crowd};
 
 const WIRED_POOLS: usize = 4;
 pub const POOLS_MIN: u32 = WIRED_POOLS as u32 + 2;
 /// Scripted members need no turn to connect, so their leads start at about the rate of admission.
 const START_GAP_PER_HOST: Duration = Duration::from_micros(50);
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Sections {
-    pub ranks: u32,
-    pub pool: usize,
-    pub pools: usize,
-}
 
 impl Sections {
     /// The hosts of each section, its lead first.

@@ -184,12 +184,13 @@ impl StubHost {
                 self.pending.push_back(Event::FromPeer { peer, message, payload });
             }
             // A scripted host has no listener, so its part as a keeper is played here.
-            Effect::ToPeer { peer, message, payload } if self.crowd.is_some() => {
-                if let PeerMessage::KeepStripe { file, .. } = message {
-                    let message = PeerMessage::DoneKeeping(file);
-                    self.pending.push_back(Event::FromPeer { peer, message, payload });
-                }
+            Effect::ToPeer { peer, message: PeerMessage::KeepStripe { file, .. }, payload }
+                if self.crowd.is_some() =>
+            {
+                let message = PeerMessage::DoneKeeping(file);
+                self.pending.push_back(Event::FromPeer { peer, message, payload });
             }
+            Effect::ToPeer { .. } if self.crowd.is_some() => {}
             Effect::ToPeer { peer, message, payload } => {
                 self.connections.send_across(peer, &message, payload);
             }
