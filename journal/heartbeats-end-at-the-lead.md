@@ -47,6 +47,8 @@ were 0.02. A machine's loss added under 0.1 s to a step, and the leader's 3.5 s.
 
 ## What is left
 
+[A later entry](a-section-votes-once.md) takes up the first, second and fourth of these.
+
 - A new leader still gets a hello, an inventory and a list of sums from every host. It polls only once the leads cover their members again.
 - A step with a check, a failed pass or a late group makes every host send one whole report. So does each step of a script that holds
   its pass back until the owner of the last step has finished.

@@ -92,6 +92,8 @@ Ranks that wait for each other still poll, because a wait in the store cannot be
 
 ## What is left
 
+[A later entry](a-section-votes-once.md) encodes each list once, and has newer figures.
+
 - **Lists that grow with hosts x groups.** At 480 x 512 a launch sends 3.3 GB of lanes, which takes about 20 s, and a replay about 6 GB of lists of sums.
   Each is encoded for its host. Encoding a lane's once would save most of that time. Only a tree would save the bytes.
 - **Events over 50 ms.** An entry that admits 2,048 hosts takes about 70 ms, the end of a rush 360 ms, and a pass of an upload up to 84 ms at 480 x 512 and 133 ms at 12 x 8,192.
