@@ -154,12 +154,16 @@ def test_a_launcher_fails_in_time_if_the_last_save_gets_nowhere(
     assert ("has not stopped in time" in machines.output()) == has_new_leaders, machines.output()
 
 
-@pytest.mark.parametrize("has_sums", [True, False], ids=["replay", "impasse"])
+@pytest.mark.parametrize(
+    ("has_sums", "hosts"), [(True, 2), (False, 2), (False, 1)], ids=["replay", "impasse", "alone"]
+)
 def test_signals_before_a_replay_has_ended_save_the_last_step_or_say_that_they_have_not(
     machines: Machines,  # noqa: F811
     script,
     has_sums,
+    hosts,
 ):
+    """To the leader, the SIGTERM of a host that has come back alone is a drain, and no stop."""
     store, sums = machines.dir / "store", "auto" if has_sums else "off"
     settings = "groups=2", "checkpoint_every_steps=0", f"store={store}", f"stored_sums={sums}"
     machines.begin(*settings)
@@ -169,11 +173,16 @@ def test_signals_before_a_replay_has_ended_save_the_last_step_or_say_that_they_h
     for pid in family(first.pid):
         os.kill(pid, signal.SIGKILL)
     first.wait()
-    loads = len(machines.events("restored"))
+
+    def loads(host: str) -> int:
+        """A host that joins after the replay has begun gets its state from the other."""
+        return len(machines.events("restored", host) + machines.events("resynced", host))
+
+    before = {host: loads(host) for host in ("a-0", "a-1")}
     shutil.rmtree(machines.out / "a.keys")
-    launcher = machines.add("a", 2, script, "fork")
+    launcher = machines.add("a", hosts, script, "fork")
     if has_sums:
-        machines.until("both had loaded", lambda: len(machines.events("restored")) >= loads + 2)
+        machines.until("both had loaded", lambda: all(loads(it) > before[it] for it in before))
     else:
         machines.until("it waited", lambda: "cannot be replayed" in machines.status()["summary"])
     last = machines.status()["step"]

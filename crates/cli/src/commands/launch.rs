@@ -243,6 +243,15 @@ async fn supervise(
         }
     } else if is_draining && status.is_finished && status.end.is_redone {
         bail!("the code after the loop has not finished\n\nhint: the same command runs it again");
+    } else if is_draining
+        && status.host_counts.live() == 0
+        && let Some(shortfall) = status.checkpoints.shortfall(status.step)
+    {
+        // The leader has taken the signal for a drain, because the other hosts were absent.
+        bail!(
+            "the run has no live host left, and {shortfall}\n\n\
+             hint: keep the hosts' folders, and start the job again"
+        );
     } else if has_failed && !is_draining {
         bail!("no host of this machine is left in the run\n\nhint: fix the error above");
     }

@@ -319,6 +319,11 @@ impl HostCounts {
         Condition::VARIANTS.iter().map(move |&condition| (condition, *self.count_of(condition)))
     }
 
+    /// How many hosts are neither down nor have left.
+    pub fn live(self) -> u32 {
+        self.by_condition().map(|(_, count)| count).sum::<u32>() - self.down - self.left
+    }
+
     fn count_of(&mut self, condition: Condition) -> &mut u32 {
         match condition {
             Condition::Training => &mut self.training,
