@@ -80,7 +80,8 @@ test-fakegpu: extension
 # Faults between groups and inside them, in every layout, with one hardware queue and with eight.
 test-fakegpu-full: extension
 	FULL_FAULTS=1 testing/fakegpu/run pytest --numprocesses=2 python/tests/test_gpu_faults.py \
-		python/tests/test_gpu_groups.py python/tests/test_gpu_transfer.py
+		python/tests/test_gpu_groups.py python/tests/test_gpu_transfer.py \
+		python/tests/test_constant_batch.py
 
 # A hundred faults in each layout, with one hardware queue and with eight.
 test-fakegpu-soak: extension

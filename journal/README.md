@@ -36,6 +36,12 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [One pass for each bucket](one-pass-for-each-bucket.md) | Native passes, a GPU's counts, and why CPUs get no transport of their own. |
 | [What the checks of a script cost](what-the-checks-cost.md) | A gradient is read only once the script holds it. |
 | [An update in the cache](an-update-in-the-cache.md) | The prepared update, and why the digest before it stays. |
+| [The tail of the exchange](the-tail-of-the-exchange.md) | What followed the backward pass, and the host's time on a GPU. |
+| [What a fault costs](what-a-fault-costs.md) | Each part of an eviction and of a return, against its floor. |
+| [Returns beside the pass](returns-beside-the-pass.md) | Trials at every return, the step's budget, heavy tails, and what stays over 30 s. |
+| [What the drills lose](what-the-drills-lose.md) | Every point of two drills, and which fixes had cost them. |
+| [Sharing an evaluation](sharing-an-evaluation.md) | The leader deals out the parts and adds them up. |
+| [A global batch that faults do not change](a-constant-global-batch.md) | Whole batches or micro-batches for the groups that are present, and what each costs. |
 | [A review of the faster step](a-review-of-the-faster-step.md) | Four bugs, and the scripts and flips that found none. |
 | [A review of trailing sums](a-review-of-trailing-sums.md) | Faults between a commit and its sync, and the promise check. |
 | [What the cheaper step gained](what-the-cheaper-step-gained.md) | Every run of fourteen shapes, before and after, and what is left. |
@@ -43,6 +49,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Heartbeats end at the lead](heartbeats-end-at-the-lead.md) | Why the detector reads samples, and why a lead is a host without a deputy. |
 | [A short commit](a-short-commit.md) | Lists that are sent once, and a commit in a few bytes. |
 | [Checkpoints, launches and the status at 276,480 hosts](shards-not-hosts.md) | Few shards, no lists of all hosts, and snapshots on another thread. |
+| [A section votes once](a-section-votes-once.md) | What the leader still does for each host, and a commit's time over TLS. |
 | [A review of sections](a-review-of-sections.md) | Four faults in leads and short commits, and what held. |
 | **Megatron and other layouts** | |
 | [Megatron-Core, plain shards and master weights](megatron.md) | Masters as the model, flat ranges, and Megatron's names. |
@@ -70,6 +77,10 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Only retention deletes, and a restore can change its mind](only-retention-deletes.md) | Labels in place of four deletions, no ceiling on a restore, and a rewind that is checked first. |
 | [Replaying from stored sums](stored-sums.md) | A restore without deterministic kernels, and what a vote can afford to wait for. |
 | [Rolling back what cannot be replayed](rolling-back.md) | Why a step is tried and not predicted, and what replaced `accept_divergence`. |
+| [Narrow stores, wide stores and one large tensor](narrow-stores-and-large-tensors.md) | Limits that follow the bytes behind them. |
+| [Keeping a machine out](keeping-a-machine-out.md) | Cordons, health checks, and how lateness and stacks are read. |
+| [Rotating credentials](rotating-credentials.md) | Three stages, and when a node reads its files. |
+| [Histories and stalls](histories-and-stalls.md) | Why the launcher copies the record, and why a full history ends. |
 | [Three kinds of bucket](three-kinds-of-bucket.md) | One delete for each object, and what has run against which server. |
 | [Pre-emption](pre-emption.md) | When a coordinator with a SIGTERM may go, and who keeps a stop's deadline. |
 | [A run from the store continues](continuing-from-the-store.md) | Why the operator says whether it does, and what is refused. |
