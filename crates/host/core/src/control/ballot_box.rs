@@ -79,6 +79,14 @@ impl BallotBox {
         true
     }
 
+    /// Takes the votes that were held under the lead's last assignment, since nobody casts them again.
+    pub fn take_over(&mut self, former: Self) {
+        self.wanted = former.wanted;
+        for vote in former.held {
+            self.take(former.held_since, vote, former.voters.keys().copied());
+        }
+    }
+
     pub fn on_wanted(&mut self, round: (Generation, Step)) {
         self.wanted = Some(round);
     }
