@@ -23,6 +23,7 @@ use crate::{check_path, claim_file, make_folder};
 /// The variable with the most MiB that a history may have. 0 turns it off.
 pub const HISTORY_LIMIT: &str = "SPARELINE_HISTORY_MIB";
 const MIB_MAX_BY_DEFAULT: u32 = 1024;
+const END_OF_TRUNCATED: &[u8] = b"\"event\":\"truncated\"}\n";
 
 /// A line of a history. `docs/DRILLS.md` says when each is written.
 #[derive(Clone, Debug, Serialize)]
@@ -199,12 +200,14 @@ impl Appender {
     fn open(path: &Path, bytes_max: u64) -> io::Result<Self> {
         claim_file(path)?;
         let file = File::options().read(true).append(true).open(path)?;
-        let mut last = *b"\n";
-        if let Some(offset) = file.metadata()?.len().checked_sub(1) {
-            file.read_exact_at(&mut last, offset)?;
-        }
-        let room = bytes_max.saturating_sub(file.metadata()?.len()).into();
-        Ok(Self { file, torn: AtomicBool::new(last != *b"\n"), room })
+        let length = file.metadata()?.len();
+        let start = length.saturating_sub(END_OF_TRUNCATED.len() as u64);
+        let mut end = vec![0; (length - start) as usize];
+        file.read_exact_at(&mut end, start)?;
+        let torn = end.last().is_some_and(|&it| it != b'\n').into();
+        // One that has grown under a higher limit has yet to say that it ends.
+        let room = bytes_max.saturating_sub(length).max((end != END_OF_TRUNCATED).into()).into();
+        Ok(Self { file, torn, room })
     }
 }
 
@@ -274,6 +277,17 @@ mod tests {
             text.lines().position(|it| it.contains("truncated")),
             Some(text.lines().count() - 1)
         );
+    }
+
+    #[test]
+    fn a_history_that_is_over_a_new_limit_says_that_it_ends() {
+        let temp = tempfile::tempdir().unwrap();
+        let path = temp.path().join("h0.jsonl");
+        for bytes_max in [u64::MAX, 1000, 1000] {
+            let history = History::with_limit(Some(&path), bytes_max).unwrap();
+            (0..100).for_each(|step| history.record(step, Event::Durable { step: Step(step) }));
+        }
+        assert_eq!(fs::read_to_string(&path).unwrap().matches("truncated").count(), 1);
     }
 
     #[test]
