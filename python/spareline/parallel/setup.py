@@ -15,7 +15,7 @@ alone. The other ranks keep their processes.
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import wait
+from concurrent.futures import Future, wait
 from contextlib import suppress
 from datetime import timedelta
 from functools import partial
@@ -129,12 +129,7 @@ class GroupSetup:
     def settle(self, peers: list[Peer]) -> None:
         """Call this when these processes have met. It gives new holders this rank's record."""
         self._settled_members.add(identify(peers))
-        if self._record is None:
-            return
-        saves = [
-            in_background("record", partial(self._with_store, peers[holder], holder, self._save))
-            for holder in record_holders(self._rank, self._ranks)
-        ]
+        saves = self._start_saves(peers)
         while wait(saves, _POLL_S).not_done and not self._host.cancelled():
             self.check()
 
@@ -201,6 +196,13 @@ class GroupSetup:
             if record := self._ask(holder, load):
                 return record
         return None
+
+    def _start_saves(self, peers: list[Peer]) -> "list[Future[None]]":
+        return [
+            in_background("record", partial(self._with_store, peers[holder], holder, self._save))
+            for holder in record_holders(self._rank, self._ranks)
+            if self.is_recorded
+        ]
 
     def _save(self, store: dist.Store, holder: Peer) -> None:
         if self._record is not None:
@@ -296,7 +298,7 @@ class GroupSetup:
         return bool(peers) and peers[rank].incarnation == peer.incarnation
 
     def _watch_for_requests(self) -> None:
-        watched = None
+        watched, sample = None, self._seal.close("", b"")
         while not exiting.wait(_POLL_S):
             assignment = self._host.assignment()
             # A request among the group's present processes is not for one that prepares to join it.
@@ -307,6 +309,10 @@ class GroupSetup:
                 in_background("restart request", partial(self._watch_members, peers))
                 for rank in record_holders(self._rank, self._ranks) if self.is_recorded else []:
                     in_background("record", partial(self._save_early, peers, rank))
+            # A rotation of the credentials has dropped the key of the record's copies.
+            if peers and members in self._settled_members and self._seal.open("", sample) is None:
+                sample = self._seal.close("", b"")
+                self._start_saves(peers)
 
     def _is_unsettled(self, members: str) -> bool:
         """Whether these are the group's processes, and have yet to meet."""
