@@ -146,10 +146,9 @@ fn a_spare_that_has_got_a_slot_costs_the_section_that_it_is_still_in_nothing() {
         assert!(world.committed().next() == goal && holder(&world, "g1r3") != node);
         assert_eq!(blamed(&mut world), [(world.name(node).to_string(), Cause::Closed)]);
         assert_comes(&mut world, STEP * 3 / 2, |it| it.committed() == goal);
-        // The cut that keeps the spare where it is also keeps it from its group, so either end may go.
+        // The cut that keeps the spare where it is also keeps it from its group.
         let blamed = blamed(&mut world);
-        let is_end = |it: &str| blamed == [(it.into(), Cause::Unreachable)];
-        assert!(blamed.is_empty() || is_end("d1h4") || is_end("d1h0"), "{blamed:?}");
+        assert!(blamed.iter().all(|it| *it == ("d1h4".into(), Cause::Unreachable)), "{blamed:?}");
     }
 }
 
