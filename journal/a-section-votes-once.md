@@ -30,7 +30,7 @@ its real CPU time, 1 ms for a sync and 25 Gbit/s for what it sends, and takes 5.
 | An upload, s | 2.6 | 8.8 | 2.0 | 3.0 | 30 |
 | A blackout to the first new commit, less that step, s | 6 | **27** | **23** | **45** | 15 |
 
-No run had a needless election, or blamed a healthy host. The event of 2.9 s came before a group's list was encoded once for all links.
+No run had a needless election, or blamed a healthy host. The event of 2.9 s came before a group's list was encoded once for all links. Since then, the longest on a busy machine was 453 ms.
 
 `spareline-bench control-plane --no-faults --scripted --pools 21` has real processes, disks and TLS, on loopback. Each lead is a real host core with a stand-in trainer. Its members
 are scripted, and live inside it. Those of one whole section have real sockets and vote last, so that the time includes both hops, up and down.
@@ -50,7 +50,7 @@ Up to 30 leads share a thread there, which real ones would not. We have not foun
 
 ## What changed
 
-A share is of the leader's profile before the change, on a busy machine. Only the last column was measured for each change by itself.
+A share is of the leader's profile before the change, on a busy machine. The changes were timed in batches, so this is all that is known of each by itself.
 
 | Change | What it had cost |
 |---|---|
@@ -61,7 +61,7 @@ A share is of the leader's profile before the change, on a busy machine. Only th
 | A lane, a list of sums and a list of shards are encoded once, and all links share those bytes. | Encoding took 29 s of that launch, and 1.6 s of one afterwards. |
 | An entry visits only the groups and lanes that it has changed. | 185 ms for a machine's loss |
 | In a rush, a host hears of its group only behind its lead. | 1 GB in a launch of 240 groups |
-| Each group's trust is summed up once, and not at each commit. | At 64 x 2,048, five passes over all hosts in each commit |
+| Each group's trust is summed up once, and not at each commit. | About five passes over all hosts in each commit |
 | A check, a trial or a stand-in needs the ranks' passes only of the groups in it. | A report from every host, which made each a sample |
 | A follower keeps blank sessions at hand. | 60 ms of page faults at an election with 69,120 hosts. It costs each follower that memory. |
 | A rush has no scans between its looks, and those are rarer while many hosts are absent. | Two fifths of the profile after a blackout |

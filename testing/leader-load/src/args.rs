@@ -1,9 +1,9 @@
 //! The command line.
 
+use std::time::Duration;
+
 use clap::Parser;
 use spareline_leader_load::Pace;
-
-use crate::world::ms;
 
 /// Measure what the leader spends on a launch, on steps, on faults and on checkpoints
 #[derive(Parser)]
@@ -46,6 +46,7 @@ pub struct Args {
 
 impl Args {
     pub fn pace(&self) -> Pace {
+        let ms = Duration::from_millis;
         Pace { ranks: self.ranks, compute: ms(self.compute_ms), warm_up: ms(self.warm_up_ms) }
     }
 

@@ -169,11 +169,7 @@ impl World {
                     *bursts.entry(link.0).or_default() += send(&down, 1);
                     self.links[link.0 as usize].obey(self.now, &down);
                     let section = &mut self.links[link.0 as usize].section;
-                    if let Down::Assignments(shared) = &down {
-                        let news = |slot| News::Assigned(Some((slot, shared.group_version)));
-                        let hosts = shared.hosts.iter();
-                        heard.extend(hosts.map(|it| (index_of(it.0), link.0 as usize, news(it.1))));
-                    }
+
                     for (host, notice) in down.into_notices() {
                         section.on_notice(self.now, host, &notice);
                         heard.extend(
@@ -203,7 +199,6 @@ impl World {
                     }
                 }
                 Effect::Multicast(messages) => {
-                    later.push(Ev::Heard(c, std::mem::take(&mut heard)));
                     for (down, links) in messages {
                         send(&down, links.len());
                         let state =
@@ -213,8 +208,27 @@ impl World {
                             Down::All(Notice::Committed(it)) => {
                                 (it.log_id, state.expect("it leads").round())
                             }
+                            Down::Assignments(shared) => {
+                                for (host, slot, _) in shared.hosts {
+                                    let (h, news) = (
+                                        index_of(host),
+                                        News::Assigned(Some((slot, shared.group_version))),
+                                    );
+                                    let is_reached = |&it: &usize| {
+                                        links.binary_search(&LinkId(it as u64)).is_ok()
+                                    };
+                                    heard.extend(
+                                        self.hosts[h as usize]
+                                            .route
+                                            .filter(is_reached)
+                                            .map(|link| (h, link, news)),
+                                    );
+                                }
+                                continue;
+                            }
                             _ => continue,
                         };
+                        later.push(Ev::Heard(c, std::mem::take(&mut heard)));
                         let links = links.iter().map(|it| it.0 as usize).collect();
                         later.push(Ev::Announced(c, links, log_id, round.into()));
                     }

@@ -14,6 +14,7 @@ pub(crate) enum Action {
     Propose(Box<Entry>),
     Send(LinkId, Down),
     Each(Vec<(LinkId, Vec<Incarnation>)>, Notice),
+    Multicast(Down, Vec<LinkId>),
     Broadcast(Down),
     /// Tell every link of the round, in the shortest form that will do there.
     Announce(Box<Announcement>),

@@ -44,6 +44,7 @@ impl Cluster {
                     .flat_map(|(link, hosts)| hosts.into_iter().map(move |it| (link, it)));
                 each.map(|(link, host)| (Down::To(host, notice.clone()), vec![link])).collect()
             }
+            Action::Multicast(down, links) => vec![(down, links)],
             Action::Announce(it) => it.divide((0..9).map(LinkId)),
             _ => Vec::new(),
         };

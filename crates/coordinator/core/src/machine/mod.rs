@@ -375,6 +375,7 @@ impl Coordinator {
                 }
                 Action::Send(link, down) => Effect::Down(link, down),
                 Action::Each(links, notice) => Effect::Each(links, notice),
+                Action::Multicast(down, links) => Effect::Multicast(vec![(down, links)]),
                 Action::Broadcast(down) => Effect::Broadcast(down),
                 Action::Announce(it) => Effect::Multicast(it.divide(self.links.ids())),
                 Action::Rejected { from, step, why } => {

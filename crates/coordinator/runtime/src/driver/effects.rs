@@ -104,6 +104,7 @@ impl Driver {
     }
 
     async fn multicast(&mut self, messages: Vec<(Down, Vec<LinkId>)>, has_committed: bool) {
+        let has_committed = has_committed && matches!(messages[..], [(Down::All(_), _), ..]);
         let mut frames = Vec::new();
         for (down, ids) in messages {
             let frame = Frame::new(&down);
