@@ -27,7 +27,32 @@ Five groups of one host, a gradient of 16 MiB, links of 5 Gbit/s, and steps of 0
 | **Their** second pass | 450 ms | 0 | 0 | Every return is a trial, which costs one batch. |
 | **Their** second exchange | 180 ms | 0 | 0 | A trial's round is an ordinary one. |
 
-The step of a return took 1,250 ms, and now takes as long as any other, within the 35 ms by which those vary.
+The step of a return took 1,250 ms, and now usually takes 0 to 60 ms more than any other.
+
+## The totals
+
+Every run's weights were checked. "Alone" is a VM with 32 cores that ran both benchmarks side by side. Its host was busy: in four of its six runs the cores waited for 25 to 62 s in all. A limit of 75 s
+cut off two runs of `faults.py` and four of `flaky.py`. torchft is the nightly of 2026-10-26, with a Gloo timeout of 0.75 s.
+
+| Throughput lost in `faults.py` | Seed 61 | Seed 62 | Seed 63 |
+|---|--:|--:|--:|
+| Spareline and torchft at bbd3c4f0 | 11.9, 6.9% | 14.3, 9.7% | 12.0, 5.9% |
+| Now, on six busy cores | 4.3, 10.9% | 1.810 and 1.868 s a step, and no usable baseline | 6.1, 8.8% |
+| Now, alone | 3.2%, cut off | cut off, 8.7% | 6.8, 6.9% |
+
+So we lose less than torchft in each pair, but half as much only in one. In the last run of seed 63 the median step lost 3 points, and the return stalled the others for 355 ms.
+That resync ended just before a commit, so we infer that its last sum had hardly begun.
+
+| `flaky.py` | Share of plain DDP | Floor, with trials | Lost in batches | In stalls | In the median step |
+|---|--:|--:|--:|--:|--:|
+| Before, on six busy cores: seed 1, 10 faults, a development build | 80.0% | 96.5% | 2.2% | 9.1% | 10.1% |
+| Now, there: seed 1, 16 faults | 83.0% | 94.8% | 2.8% | 3.6% | 11.4% |
+| Seed 2 | 84.2% | 96.6% | 3.1% | 2.0% | 11.3% |
+| Now, alone: seed 5, 8 faults | 89.4% | 95.3% | 5.0% | 2.5% | 3.5% |
+| Seed 6, in which a group waited for a spare | 84.2% | 91.0% | 7.7% | 4.8% | 4.2% |
+
+Alone, a kill was noticed after 60 to 105 ms, and a resync of 48 MiB took 210 to 220 ms. The target of 90%, or 3 points from the floor, is missed. The faults cost 2 to 3 points more than the floor, and the step
+without a fault the other 4.
 
 ## The last sum
 
@@ -93,6 +118,7 @@ The receiver also holds the sums with which it brings its chunks up to date, whi
   over 350 ms with 2 GB, where the heartbeats' timeout comes first. A child that shares the address space would put the freeing off, but a restarted process could then find its GPU still taken.
   A thread with a table of descriptors of its own would close the connection at once, at the price of descriptors that mean different things on different threads. With steps of seconds neither gains anything.
 - **A spare that follows the run** would save the resync, or about 0.8 of the 2.8 batches that a fault costs. It only works for one rank, and loads the links in every step.
+- **Putting off an admission** whose last sum has hardly begun would trade that wait for one batch: 0.2 s against up to 0.36 s with eight groups, and more with more. The leader would have to hear how much of the sum has come.
 - **Admitting a group in mid-step** pays only in the first 1/N of a step, and gains 1/(2N²) of a step on average.
 - **A lone group on a very narrow link** ([seeds-f2](bugs/a-return-over-a-slow-link-is-late.md), [stalls-e3](bugs/a-last-sum-takes-too-long-to-fetch.md)). We tried one rule for both: it waits for a standby for one
   usual exchange and `late_max_s`. The step was still over 30 s late, and at 80 kbit/s the other group was no longer back within five steps. An early sum does not help, since a lone group's link is the limit.
