@@ -3,14 +3,14 @@
 A shard has each by itself. Unless they are joined again, a write to one misses the other.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from torch import Tensor, UntypedStorage, nn
 
-from spareline.layout import is_sharded, local, local_piece
-from spareline.tensors import have_same_bytes, storage_address
+from spareline.layout import is_sharded, local, local_piece, local_pieces
+from spareline.tensors import have_same_bytes
 
 #: The name of a set of tensors that overlap, and this one's offset and strides in their memory.
 #: That is the name of one of them. If it has no alias of its own, it is dense and comes first.
@@ -40,11 +40,11 @@ class _Member(NamedTuple):
 def find(tensors: Mapping[str, Tensor]) -> dict[str, Alias]:
     """Parameters that only overlap one another are left out: the model decides where they lie."""
     together = defaultdict(list)
-    for name, tensor in tensors.items():
-        if (piece := local(tensor)).numel():
-            together[storage_address(piece)].append(
-                (name, _Member(tensor, _start(piece), piece.stride()))
-            )
+    addresses = [each.untyped_storage().data_ptr() for each in local_pieces(tensors.values())]
+    counts = Counter(addresses)
+    for (name, tensor), address in zip(tensors.items(), addresses, strict=True):
+        if counts[address] > 1 and (piece := local(tensor)).numel():
+            together[address].append((name, _Member(tensor, _start(piece), piece.stride())))
     sets: list[dict[str, _Member]] = []
     for named in (it for it in together.values() if len(it) > 1):
         stop = 0

@@ -11,7 +11,7 @@ from torch import Tensor
 
 from spareline import _native
 from spareline.errors import refusal
-from spareline.layout import Region, is_sharded, local, region_of, whole, whole_shape
+from spareline.layout import Region, is_sharded, local, local_piece, region_of, whole, whole_shape
 from spareline.state import digest
 from spareline.tensors import (
     DTYPE_NAMES,
@@ -100,12 +100,12 @@ def outline(content: Content, awaited: Collection[str]) -> Content:
 
 
 def _with_strides_noted(content: Content) -> dict[str, Any]:
-    strides = {name: local(tensor).stride() for name, tensor in content.tensors.items()}
+    strides = {name: local_piece(tensor).stride() for name, tensor in content.tensors.items()}
     return content.notes | {_STRIDES: content.notes.get(_STRIDES, {}) | strides}
 
 
 def _shape(tensor: Tensor, name: str) -> list[int]:
-    return list(region_of(tensor, name).shape)
+    return list(region_of(tensor, name).shape if is_sharded(tensor) else tensor.shape)
 
 
 def _place(tensor: Tensor, name: str) -> dict[str, Any]:
