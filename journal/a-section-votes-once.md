@@ -48,6 +48,9 @@ are scripted, and live inside it. Those of one whole section have real sockets a
 The first column is from a run of its own, before the groups' marks were kept, and completed no checkpoint. The last was ended before its final check of the hosts' state.
 Up to 30 leads share a thread there, which real ones would not. We have not found out why the commit takes 31 ms with sockets and 9 ms without.
 
+Neither benchmark's launch has a TLS handshake for each host, which a real one has with each coordinator. Without `--scripted`, 1,152 hosts took 16 to 42 s to their first commit,
+and the coordinators reset connections meanwhile. That machine's load was over 120, so this wants a second look on an idle one.
+
 ## What changed
 
 A share is of the leader's profile before the change, on a busy machine. The changes were timed in batches, so this is all that is known of each by itself.
