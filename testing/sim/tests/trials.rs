@@ -342,3 +342,19 @@ fn the_last_older_group_hands_over_only_after_the_new_ones_are_compared_with_it(
         }
     }
 }
+
+/// The commit waits long for the sum of the step before, and the check must not begin only after that.
+#[test]
+fn a_drain_on_slow_disks_keeps_no_group_out_of_a_step() {
+    let mut shape = Shape { compute_time: secs(7), sum_sync_time: secs(10), ..Shape::plain(2, 2) };
+    (shape.own_exchange, shape.spec.min_groups) = (true, 1);
+    (shape.spec.timeouts.sum_write, shape.spec.checks.sample_share) = (secs(1), 0.0);
+    let mut world = at_step(shape, 0, 2);
+    let drained = holder(&world, "g1r0");
+    world.inflict(Fault::Terminate(drained), FOR_GOOD);
+    for _ in 0..4 {
+        assert!(is_in_time(&mut world, secs(11)));
+        assert_eq!(groups_in_last_step(&world), 2);
+    }
+    assert_ne!(holder(&world, "g1r0"), drained);
+}

@@ -13,7 +13,9 @@ pub(super) mod states;
 
 use std::time::Duration;
 
-use spareline_protocol::{Check, Digest, GroupSet, Now, RestoreId, ScriptError, Step, Timeouts};
+use spareline_protocol::{
+    Check, Digest, GroupSet, Now, RestoreId, ScriptError, Step, SumHandling, Timeouts,
+};
 
 use self::{
     fatal_batches::FatalBatches,
@@ -71,15 +73,17 @@ impl Verification {
     }
 
     /// A round that is to be sampled commits nothing, so its sum need not be on a disk. But the next sum
-    /// would queue behind it, so the sample begins only once its pass covers the rest of the wait. One
-    /// that is not owed must leave time for that sum even if the disk hangs.
+    /// would queue behind it. Unless that may trail its commit, the sample therefore begins only once its
+    /// pass covers the rest of the wait. One that is not owed must leave time even for a disk that hangs.
     pub fn sample_beside_sync(&self, cx: &Context, results: &StepResults) -> Option<Entry> {
         let (view, run_state) = (cx.view(), cx.run_state);
         let is_only_for_disk = !run_state.is_finish_due()
             && view.votes().stop_asked_in().is_none()
             && run_state.transfer().is_none_or(|it| !it.is_due);
         let pass = view.longest_pass();
-        if !is_only_for_disk || cx.storage.sums.awaited_disk(view, view.now + pass).is_some() {
+        let would_queue = run_state.sum_handling() != SumHandling::StoreBehind
+            && cx.storage.sums.awaited_disk(view, view.now + pass).is_some();
+        if !is_only_for_disk || would_queue {
             return None;
         }
         let DigestCheck::Agreed(_) = view.votes().check_digests(run_state)? else { return None };
