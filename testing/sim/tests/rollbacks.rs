@@ -184,6 +184,38 @@ fn a_newer_checkpoint_on_an_absent_machine_is_waited_for_although_no_sum_leads_t
     assert_eq!(rollbacks(&world), [(14, 10)]);
 }
 
+/// The log lists two holders of a shard. One that has been replaced in its absence keeps its copy.
+#[test]
+fn a_new_leader_waits_for_a_copy_that_the_log_no_longer_lists() {
+    for (away, to) in [(MINUTE, 20), (NEVER, 10)] {
+        let mut shape = without_sums(with_store());
+        shape.spec.checkpoint_every_steps = 10;
+        let mut world = at_step(shape, 1, 15);
+        world.inflict(Fault::StoreAbsent, SECOND * 25);
+        assert!(trains(&mut world, 7, MINUTE));
+        give(&mut world, Command::Hold { after: None });
+        let listed = |world: &World| {
+            let holders = &run(world).catalog().get(Step(20)).unwrap().shards[0].holders;
+            let is = |node, host| run(world).assignments().host(host).name == world.name(node);
+            Vec::from_iter(world.host_nodes().filter(|&at| holders.iter().any(|&it| is(at, it))))
+        };
+        let crash = |node, disk| Fault::Crash { node, disk, loses_power: true };
+        let former = listed(&world)[0];
+        world.inflict(crash(former, Disk::Kept), SECOND * 40 + away);
+        assert_eq!(world.run_until(SECOND * 10, |it| !listed(it).contains(&former)), Ok(true));
+        let wiped = listed(&world);
+        for node in world.host_nodes().filter(|&it| it != former) {
+            let disk = if wiped.contains(&node) { Disk::Empty } else { Disk::Kept };
+            world.inflict(crash(node, disk), SECOND * 25);
+        }
+        world.inflict(crash(world.leader().unwrap(), Disk::Kept), SECOND);
+        world.run_for(SECOND * 5).unwrap();
+        give(&mut world, Command::Resume);
+        assert!(trains(&mut world, 2, MINUTE * 4));
+        assert_eq!(Vec::from_iter(rollbacks(&world).iter().map(|it| it.1)), [to]);
+    }
+}
+
 #[test]
 fn each_holder_that_returns_prolongs_the_wait_up_to_twice_its_length() {
     // When two hosts that have none of the sum return, and when the wait ends.

@@ -68,6 +68,15 @@ impl CheckpointManager {
         holders
     }
 
+    /// The hosts that may have any shard ahead of the replay. The log lists two holders, and a new
+    /// leader learns of a further copy, such as a former holder's, only from that host.
+    pub fn possible_holders(&self, cluster: &ClusterView) -> BTreeSet<HostId> {
+        let has_any =
+            cluster.catalog.restorable().any(|it| it.on_disks && it.step > cluster.position);
+        let is_heard = |host| cluster.is_alive(host) && self.inventories.has_reported(host);
+        cluster.host_ids().filter(|&host| has_any && !is_heard(host)).collect()
+    }
+
     /// Forgets what earlier reads have shown, so that [`Self::check_target`] reads every shard anew.
     pub fn begin_check(&mut self, step: Step) {
         self.forget_verified(|(it, _)| it == step);

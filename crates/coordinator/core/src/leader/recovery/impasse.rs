@@ -83,6 +83,7 @@ impl ImpasseWait {
 fn holders(cx: &mut Context, step: Step) -> Holders {
     let run_state = cx.run_state;
     let of_shards = cx.with_cluster(|it, cluster| it.unheard_holders(cluster));
+    let of_unlisted = cx.with_cluster(|it, cluster| it.possible_holders(cluster));
     let (view, mut holders) = (cx.view(), Holders::default());
     let has_sum = run_state.stored_sums().get(step).is_some();
     let is_sought = run_state.sought_sum().is_some_and(|(sought, _)| sought == step);
@@ -98,7 +99,7 @@ fn holders(cx: &mut Context, step: Step) -> Holders {
             && (has_shard || may_have_sum && run_state.may_have_worked_in(host, step))
         {
             holders.booting.insert(host);
-        } else if has_shard || may_have_sum || may_have_sought {
+        } else if has_shard || may_have_sum || may_have_sought || of_unlisted.contains(&host) {
             holders.others.insert(host);
         }
     }

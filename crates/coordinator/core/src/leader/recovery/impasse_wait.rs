@@ -28,7 +28,7 @@ pub(crate) struct ImpasseWait {
 pub(crate) struct Holders {
     /// They are absent, and had a shard of a newer checkpoint or a slot in the step.
     pub booting: BTreeSet<HostId>,
-    /// They have yet to list their disks, or could have the sum only as a spare.
+    /// They have yet to list their disks, or could have only a spare's sum or an unlisted shard.
     pub others: BTreeSet<HostId>,
 }
 
