@@ -15,7 +15,9 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 
+import cordons
 import drive
+import evaluations
 import judge
 import rollbacks
 
@@ -173,6 +175,8 @@ def self_test(folder):
         ),
     ]
     doctors += rollbacks.DOCTORS * bool(judge.Judge(events).rollbacks)
+    doctors += evaluations.DOCTORS * ("evaluate" in events[0])
+    doctors += cordons.DOCTORS * ("cordons" in events[0])
     missed = 0
     for promise, what, doctor in doctors:
         try:

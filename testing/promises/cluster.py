@@ -70,6 +70,7 @@ def trim(status):
     keys = "coordinator current run_id state summary step restores groups wanted_groups min_groups participants leader term index updates warnings hint durable_step redone_steps"
     return {key: status.get(key) for key in keys.split()} | {
         "checkpoints": status.get("checkpoints"),
+        "cordons": [it["name"] for it in status.get("cordons", [])],
         "roles": {c["name"]: c["role"] for c in status.get("coordinators", [])},
         "hosts": {
             h["name"]: [h["condition"], h["slot"] and h["slot"]["group"]]

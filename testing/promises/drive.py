@@ -40,6 +40,7 @@ ORDERED = [
     "flip",
     "pause in an evaluation",
 ]
+IN_A_SHARE = ["hang-in-a-share", "die-in-a-share"]
 # From docs/CHECKPOINTS.md, "A restore": the wait for the store if the alternative is step 0.
 STORE_WAIT_S = 120
 
@@ -58,6 +59,10 @@ OTHER_FAMILIES = [
     "restores",
     "rollbacks",
     "constant",
+    "evaluate",
+    "backend",
+    "cordons",
+    "relays",
     "mistakes",
     "trainers",
     *DEPLOYMENTS,
@@ -77,6 +82,17 @@ def plan_of(seed, seconds, family=None):
         plan = plan_of(seed, seconds, ["operators", "pytorch", "machines", "sharded"][seed % 4])
         plan["run"]["global_batch"] = "constant"
         return plan
+    if family == "evaluate":
+        return plan_of_evaluations(seed, seconds)
+    if family == "backend":
+        return plan_of_the_backend(seed, seconds)
+    if family == "cordons":
+        plan = plan_of(seed, seconds, ["operators", "pytorch", "races", "sharded"][seed % 4])
+        return plan | {"cordons": True, "rounds": ["host_is_cordoned", "storm", "storm"]}
+    if family == "relays":
+        plan = plan_of(seed, seconds, "operators")
+        plan["run"] |= {"relays": True, "hosts_per_group": 3}
+        return plan | {"hosts": 11}
     if family == "mistakes":
         return mistakes.plan_of(seed)
     if family == "trainers":
@@ -206,6 +222,27 @@ def plan_of_rollbacks(seed):
     return plan | {"family": "rollbacks", "noisy": True, "store": True}
 
 
+def plan_of_evaluations(seed, seconds):
+    """`run.evaluate` takes so much of the time that many faults strike in it."""
+    plan, rng = plan_of(seed, seconds, ["pytorch", "sharded"][seed % 2]), random.Random(-seed)
+    if rng.random() < 0.25:
+        plan["run"]["global_batch"] = "constant"
+    return plan | {
+        "evaluate": {"every": rng.choice([1, 2, 3]), "parts": rng.choice([None, 2, 7])},
+        "fault": rng.choice(IN_A_SHARE),
+        "rounds": ["storm", "blackout", "storm"],
+    }
+
+
+def plan_of_the_backend(seed, seconds):
+    """The backend's all-reduce. A sum of two groups has no order, so the replay still has its bits."""
+    plan = plan_of(seed, seconds, ["pytorch", "sharded"][seed % 2])
+    plan["run"].pop("stored_sums", None)
+    plan["run"] |= {"reduction": "backend", "groups": 2, "min_groups": 1}
+    plan["rounds"] = ["storm", "blackouts_at_commits", "storm", "every_sum_is_lost"]
+    return plan | {"groups_max": 2, "noisy": True, "store": True}
+
+
 class Driver:
     def __init__(self, folder, plan):
         self.c, self.plan, self.rng = (
@@ -259,6 +296,8 @@ class Driver:
             "stop": 0.2 * slow,
             "bad": 0.5,
         }
+        if "cordons" in self.plan:
+            writes |= {"cordon": 3 * slow, "uncordon": 6}
         weights = reads if self.calm.is_set() else reads | writes
         verb = rng.choices(list(weights), list(weights.values()))[0]
         if how["only"] not in (None, c.leader()):
@@ -289,7 +328,12 @@ class Driver:
             c.ask("rewind", "--to", step, *wait, **how)
         elif verb == "resize":
             most = self.plan["hosts"] // self.plan["run"]["hosts_per_group"]
+            most = self.plan.get("groups_max", most)
             c.ask("resize", "--groups", rng.randint(2, most), *wait, **how)
+        elif verb == "cordon":
+            c.ask("cordon", rng.choice(c.hosts), *wait, **how)
+        elif verb == "uncordon":
+            c.ask("uncordon", rng.choice(c.latest["cordons"] or c.hosts), **how)
         elif verb == "hold":
             c.ask("hold", *wait, **how)
             time.sleep(rng.uniform(0, 1.5))
@@ -353,6 +397,8 @@ class Driver:
         self.quieten()
         c.heal()
         resumed = c.until(lambda: c.ask("resume", limit=10)["code"] == 0, 60, 1)
+        for name in c.hosts * ("cordons" in self.plan):
+            c.until(lambda name=name: c.ask("uncordon", name, limit=10)["code"] in (0, 2), 20, 1)
         began, moved = now(), self.moves_on(excused)
         whole = moved and c.until(
             lambda: c.is_whole() and all(map(c.is_ready, c.coordinators)), self.patience, 0.2
@@ -399,7 +445,7 @@ class Driver:
             getattr(c, how)(victim)
         elif how == "gloo":
             c.cut_gloo(victim)
-        elif how in ORDERED:
+        elif how in ORDERED + IN_A_SHARE:
             c.order(victim, what := "evaluate" if " " in how else how)
             c.until(lambda: not (c.dir / "orders" / f"{victim}.{what}").exists(), self.patience)
             if what == "evaluate":
@@ -721,6 +767,21 @@ class Driver:
             ended=ended,
             restored=c.latest["restores"] != restores,
         )
+
+    def host_is_cordoned(self):
+        """A worker hands over to a spare. It must stay idle although a slot is empty, and after a blackout."""
+        c = self.c
+        if not self.settle() or not c.until(self.have_all_joined, 60):
+            return
+        victim, restores = self.rng.choice(c.workers()), c.latest["restores"]
+        code = c.ask("cordon", victim, "--wait", limit=90)["code"]
+        restored = c.latest["restores"] != restores
+        c.note("handed-over", victim=victim, code=code, is_alive=c.alive(victim), restored=restored)
+        time.sleep(1)
+        c.kill(self.rng.choice(c.workers()))
+        time.sleep(4)
+        self.blackout(is_calm=True)
+        self.moves_on(0)
 
     def departures(self, is_forced=False):
         """Several hosts are drained at once, maybe into a rewind. Each disk goes as soon as its drain has returned."""
@@ -1152,6 +1213,8 @@ class Driver:
                 (pins[0], ["rewind", "--to", step]),
             ]
         )
+        if "cordons" in self.plan:
+            pair = (["cordon", host := rng.choice(c.hosts)], ["uncordon", host])
         first, second = pair if pair[1][0] == "rewind" else rng.sample(pair, 2)
         c.ask(*first)
         time.sleep(rng.choice([0, 0.5]))

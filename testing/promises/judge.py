@@ -8,12 +8,14 @@ import re
 from collections import Counter, defaultdict
 from pathlib import Path
 
+import cordons
+import evaluations
 import replay
 import rollbacks
 
 from cluster import machine_of
 
-IDS = [f"B{i}" for i in range(1, 19)] + [f"D{i}" for i in range(1, 90)]
+IDS = [f"B{i}" for i in range(1, 19)] + [f"D{i}" for i in range(1, 104)]
 
 
 def load(folder):
@@ -519,7 +521,7 @@ class Judge:
             step, weights = e["value"]
             if step in hashes:
                 self.check(
-                    "D25 B3 B6",
+                    "D25 B3 B6" + " D98" * ("relays" in self.plan["run"]),
                     weights == hashes[step],
                     e,
                     f"the weights of step {step} differ from the replay",
@@ -615,6 +617,7 @@ class Judge:
         also = (
             " D60" * (ranks > 1)
             + " D34" * (self.plan["noisy"] and bool(self.kinds["blackout"]))
+            + " D92" * (self.plan["run"].get("reduction") == "backend")
             + " D46" * (len(rates) > 1)
             + " D39" * bool(self.rewinds)
         )
@@ -708,6 +711,8 @@ class Judge:
                 f"step {step} had the main processes {who}",
             )
         self.follow_ups(first, slices)
+        if "evaluate" in self.plan:
+            evaluations.check(self, slices)
         epochs, size = defaultdict(list), self.plan["samples"] // (recipe.BATCH * ranks)
         survivors = [step for step in dealt if not replay.is_rolled_back(self.log, step)]
         for batch in (b for step in survivors for b in dealt[step]):
@@ -1291,7 +1296,7 @@ class Judge:
                 taken = [x for x in self.beyond if x["kind"] == "commit" and x["pid"] in odd]
                 if odd:
                     self.check(
-                        "D62 D86",
+                        "D62 D86 D96",
                         not taken,
                         e,
                         lambda: f"step {taken[0]['step']} has a new process's other gradient",
@@ -1372,6 +1377,7 @@ class Judge:
         self.pins()
         self.resizes()
         self.holds()
+        cordons.check(self)
         self.the_rewinds()
         rollbacks.check(self)
         self.checkpoints()

@@ -53,6 +53,24 @@ def collate(samples):
     return torch.tensor(samples)
 
 
+def validate(index, count):
+    note("share", updates=run.current_step, index=index)
+    may_hang("hang-in-a-share")
+    if is_ordered("die-in-a-share"):
+        os.kill(os.getpid(), signal.SIGKILL)
+    hashes = torch.zeros(32, dtype=torch.int64)
+    hashes[index] = int(weights()[:8], 16)
+    recipe.loss_of(model, [index], 0, 0)
+    if RANKS > 1:
+        model.reshard()  # `weights` reads the shards.
+    time.sleep(PLAN["step_s"])
+    return {"weights": hashes, "counts": count}
+
+
+def plain(total):
+    return total and {**total, "weights": [it for it in total["weights"].tolist() if it]}
+
+
 def describe(commit):
     trace = commit.stats["trace"]
     places = trace.nonzero().flatten().tolist()
@@ -62,6 +80,7 @@ def describe(commit):
         "groups": commit.groups,
         "loss": float(commit.loss),
         "trace": [[i, int(trace[i])] for i in places],
+        "evaluations": [plain(commit.evaluation), plain(commit.previous_evaluation)],
     }
 
 
@@ -188,6 +207,8 @@ run = spareline.Run(
     },
     on_step=on_step,
 )
+if "evaluate" in PLAN:
+    run.evaluate(validate, **PLAN["evaluate"])
 source = (
     spareline.Stream(stream)
     if PLAN["stream"]
