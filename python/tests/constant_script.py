@@ -17,6 +17,7 @@ parser.add_argument("out", type=Path)
 parser.add_argument("source", choices=["loader", "function", "stream"])
 parser.add_argument("--steps", type=int)
 parser.add_argument("--fsdp", action="store_true")
+parser.add_argument("--buffers", action="store_true", help="they depend on faults if balanced")
 parser.add_argument("--device", default="cpu")
 parser.add_argument("--bad", type=int, help="the sample that gives NaNs")
 parser.add_argument("--fatal", type=int, help="the sample that ends its process")
@@ -27,7 +28,10 @@ points = torch.randn(SAMPLES, 8, generator=torch.Generator().manual_seed(1))
 if args.device == "cuda":
     torch.cuda.set_device(int(os.environ["LOCAL_RANK"]) % torch.cuda.device_count())
 torch.manual_seed(0)
-model = nn.Sequential(nn.Linear(7, 32), nn.Tanh(), nn.Dropout(0.2), nn.Linear(32, 2))
+norm = nn.BatchNorm1d(32) if args.buffers else nn.Identity()
+model = nn.Sequential(nn.Linear(7, 32), norm, nn.Tanh(), nn.Dropout(0.2), nn.Linear(32, 2))
+if not args.fsdp:
+    model.rarely_used = nn.Parameter(torch.zeros(()))
 model.to(args.device)
 if args.fsdp:
     from torch.distributed.fsdp import fully_shard
@@ -67,6 +71,8 @@ def train_step(batch: list[Tensor]) -> None:
     for micro in batch:
         rows = points[micro].where((micro != (args.bad or -1))[:, None], torch.nan).to(args.device)
         part = (model(rows[:, :7]).sum(1) - rows[:, 0] * rows[:, 7]).square().sum()
+        if not args.fsdp and micro[0] % 23 == 0:
+            part = part + (model.rarely_used - rows[0, 0]).square()
         part.backward()
         loss += part.item()
     time.sleep(0.3 if (args.out / "slowly").exists() else 0.03)

@@ -1,8 +1,11 @@
 """With a global batch that does not shrink, the weights do not depend on the faults."""
 
 import os
+import random
 from dataclasses import replace
+from itertools import chain
 
+import numpy as np
 import pytest
 import torch
 from torch.utils.data import DataLoader
@@ -12,6 +15,7 @@ import stub_host
 from cluster import Cluster
 from spareline import BatchId, Microbatches
 from spareline._native import Task
+from spareline.data.batch import seed_everything
 from spareline.data.loader import BatchLoader
 from spareline.data.microbatches import DealtMicrobatches, Piece
 from test_gpu_faults import OPTIONS
@@ -20,7 +24,7 @@ from twins import strike_and_compare
 
 
 def test_a_constant_batch_has_the_same_bits_through_pauses_a_kill_and_a_blackout(cluster: Cluster):
-    strike_and_compare(cluster, "constant", "loader", "kill blackout")
+    strike_and_compare(cluster, "constant", "loader --buffers", "kill blackout")
 
 
 def test_a_balanced_batch_from_a_stream_differs_only_by_rounding(cluster: Cluster):
@@ -53,12 +57,12 @@ def train(monkeypatch, tmp_path):
 
     monkeypatch.setattr(stub_host._Host, "next_task", in_a_balanced_run)
 
-    def train(source, take=iter, divide_by=len) -> list[list[int]]:
+    def train(source, take=iter, divide_by=len, more=lambda _: []) -> list[list[int]]:
         model, seen = torch.nn.Linear(1, 1), []
         run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.01))
 
         def body(batch) -> None:
-            taken = list(take(batch))
+            taken = [*take(batch), *more(run.batch_id)]
             model(torch.tensor(taken).float()[:, None]).sum().backward()
             if run.step(divide_by=divide_by(batch)):
                 seen.append(taken)
@@ -92,6 +96,7 @@ def test_micro_batches_that_belong_together_stay_with_one_group(train):
         (lambda it: list(load(it)), {}, "sees no micro-batches"),
         (load, {"divide_by": lambda _: None}, "gets no divide_by"),
         (load, {"take": lambda batch: batch[:4]}, "has taken only the first 4"),
+        (load, {"more": lambda batch_id: batch_id.indices(2, 50)}, "chooses samples itself"),
     ],
 )
 def test_a_script_that_cannot_share_its_batches_is_refused(train, source, options, cause: str):
@@ -99,17 +104,59 @@ def test_a_script_that_cannot_share_its_batches_is_refused(train, source, option
         train(source, **options)
 
 
-def test_a_micro_batch_has_its_own_random_numbers_in_whichever_pass():
-    def draws(*pieces: Piece) -> list[float]:
-        dealt = DealtMicrobatches()
-        for piece in pieces:
-            dealt.add([1] * 4, piece.batch_id, piece.places(4, 1))
-        return [sum(dealt) * 0 + torch.rand(()).item() for _ in dealt]
+def draw() -> tuple[float, ...]:
+    return torch.rand(()).item(), random.random(), np.random.random()
 
-    own, absent = (BatchId(group, 5, 0, 3, 1, 0) for group in (0, 2))
-    whole = draws(Piece(own)) + draws(Piece(absent))
-    assert len(set(whole)) == 8
-    assert draws(Piece(own), Piece(absent, 1, 2, 2)) == whole[:4] + whole[6:]
+
+def dealt(*pieces: Piece) -> DealtMicrobatches:
+    batch = DealtMicrobatches()
+    for piece in pieces:
+        batch.add([1] * 4, piece.batch_id, piece.places(4, 1))
+    seed_everything(pieces[0].batch_id.seed)
+    return batch
+
+
+OWN, ABSENT = (BatchId(group, 5, 0, 3, 1, 0) for group in (0, 2))
+
+
+def test_a_micro_batch_has_its_own_random_numbers_in_whichever_pass():
+    def draws(*pieces: Piece) -> list[tuple[float, ...]]:
+        batch = dealt(*pieces)
+        return [draw() + draw()[: sum(batch)] + draw() for _ in batch]
+
+    whole = draws(Piece(OWN)) + draws(Piece(ABSENT))
+    assert len(set(chain(*whole))) == 8 * 9
+    assert draws(Piece(OWN), Piece(ABSENT, 1, 2, 2)) == whole[:4] + whole[6:]
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        pytest.param(lambda batch: [draw() for _ in range(2) for _ in batch], id="two views"),
+        pytest.param(lambda batch: [sum(batch) and draw() for _ in range(8)], id="counts in each"),
+    ],
+)
+def test_going_through_the_micro_batches_again_repeats_no_random_numbers(body):
+    assert len(set(chain(*body(dealt(Piece(OWN)))))) == 8 * 3
+
+
+def test_a_look_at_the_micro_batches_changes_no_random_numbers():
+    def draws(look) -> list[tuple[float, ...]]:
+        look(batch := dealt(Piece(OWN)))
+        return [draw(), *(draw() for _ in batch), draw()]
+
+    assert draws(sum) == draws(any) == draws(len)
+
+
+@pytest.mark.skipif(not torch.cuda.is_available(), reason="it needs a GPU")
+def test_each_micro_batch_goes_on_in_its_own_random_numbers_on_a_gpu():
+    def draws(*pieces: Piece) -> list[list[float]]:
+        batch = dealt(*pieces)
+        return [[torch.rand((), device="cuda").item() for _ in batch][:4] for _ in range(2)]
+
+    torch.cuda.init()
+    assert len(set(chain(*draws(Piece(OWN))))) == 8
+    assert draws(Piece(OWN)) == draws(Piece(OWN), Piece(ABSENT))
 
 
 def test_the_loader_of_a_stand_in_reads_ahead_for_both_groups():

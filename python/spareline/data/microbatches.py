@@ -1,7 +1,11 @@
 """Micro-batches that Spareline can see, and so can share out among the groups."""
 
-from collections.abc import Iterator
+import random
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
+
+import numpy as np
+import torch
 
 from spareline.data.batch import BatchId, seed_everything
 from spareline.heuristics import Check
@@ -33,14 +37,19 @@ class Piece(NamedTuple):
 
 
 class DealtMicrobatches(Microbatches):
-    """Those of one pass. Each has the same random numbers, whichever group computes it."""
+    """Those of one pass. Each has the same random numbers, whichever group computes it.
+
+    A later loop goes on in those numbers, and the code around a loop goes on in its own.
+    """
 
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._seeds: list[int] = []
         #: How many are the group's own, and the places that the body has asked for.
         self._own, self._taken = 0, set[int]()
-        self._is_iterating = False
+        #: The micro-batch whose numbers the generators give, and how to go on in the others'.
+        self._drawing: int | None = None
+        self._paused: dict[int | None, Callable[[], None]] = {}
 
     def add(self, batch: list[Any], batch_id: BatchId, places: range) -> None:
         """The group's own batch comes first."""
@@ -49,16 +58,22 @@ class DealtMicrobatches(Microbatches):
         self._own = self._own or len(self)
 
     def __iter__(self) -> Iterator[Any]:
-        # A loop inside the body's own would give every micro-batch the numbers of the last.
-        is_inner, self._is_iterating = self._is_iterating, True
+        outer = self._drawing
         try:
             for nth, each in enumerate(super().__iter__()):
                 self._taken.add(nth)
-                if nth < len(self._seeds) and not is_inner:
-                    seed_everything(self._seeds[nth])
+                self._draw_for(nth if nth < len(self._seeds) else outer)
                 yield each
         finally:
-            self._is_iterating = is_inner
+            self._draw_for(outer)
+
+    def _draw_for(self, nth: int | None) -> None:
+        if self._seeds and nth != self._drawing:
+            self._paused[self._drawing], self._drawing = _pause_generators(), nth
+            if nth is None or nth in self._paused:
+                self._paused.pop(nth)()
+            else:
+                seed_everything(self._seeds[nth])
 
     def __getitem__(self, key: Any) -> Any:
         places = range(len(self))[key]
@@ -75,3 +90,18 @@ class DealtMicrobatches(Microbatches):
                 f"loop over the whole list, {OR_CONSTANT}",
                 halts_run=True,
             )
+
+
+def _pause_generators() -> Callable[[], None]:
+    """The result takes those of `seed_everything` back to where they are now."""
+    generators = [torch.default_generator, *torch.cuda.default_generators]
+    states = [it.get_state() for it in generators]
+    python, numpy = random.getstate(), np.random.get_state()
+
+    def resume() -> None:
+        for generator, state in zip(generators, states, strict=True):
+            generator.set_state(state)
+        random.setstate(python)
+        np.random.set_state(numpy)
+
+    return resume

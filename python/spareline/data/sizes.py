@@ -88,7 +88,7 @@ class SizeHistory:
         self._own = self._used.keys() & (self._own | asked.keys())
 
     def is_asked_by(self, asker: Asker) -> bool:
-        return any(it == asker for it, _ in self._used)
+        return any(it == asker for it, _ in (*self._first, *self._used))
 
     def saved(self) -> list[Any]:
         used = self._used.items()

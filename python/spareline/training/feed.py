@@ -110,6 +110,13 @@ class Feed:
                 "more micro-batches would give each of them less weight",
                 f"add up the losses and pass the number of tokens as divide_by, {OR_CONSTANT}",
             )
+        sizes = self._trainer.state.resume_points.sizes
+        if slot.is_balanced and sizes.is_asked_by("the loop's body"):
+            raise refusal(
+                'global_batch is "balanced", but the step function chooses samples itself by '
+                "run.batch_id.indices(), so those of an absent group would be lost",
+                f"choose all samples in the batch function, {OR_CONSTANT}",
+            )
 
     def keep_for_warmups(self, batch: Any) -> None:
         self._warmup_copy, self._has_microbatches = None, self.source.has_microbatches(batch)
