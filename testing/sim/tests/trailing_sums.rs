@@ -432,3 +432,12 @@ fn a_slow_writer_keeps_the_sums_whole_when_its_partner_dies() {
         }
     }
 }
+
+#[test]
+fn no_commit_waits_for_a_sum_that_the_slow_disks_have_refused() {
+    let (compute_time, sum_sync_time) = (SECOND * 16, SECOND * 18);
+    let mut world = trained(Shape { compute_time, sum_sync_time, ..shape(4, 1) }, 1);
+    world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), SECOND * 6));
+    let has_gone_on = world.run_until(SECOND * 17, |it| it.committed() == Step(2));
+    assert_eq!(has_gone_on, Ok(true));
+}

@@ -163,6 +163,9 @@ impl World {
                 SumDiskEvent::Read { file, reader, blocks: blocks.iter().map(read).collect() }
             }
         };
+        if let SumDiskEvent::Failed { file, .. } = event {
+            self.hosts[node.0].unsynced_sums.retain(|(other, _)| *other != file);
+        }
         let background_work = BackgroundWork::Event(Box::new(Event::SumDisk(event)));
         self.after(Duration::ZERO, node, Local::Host(background_work));
     }
