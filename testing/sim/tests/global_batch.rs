@@ -117,3 +117,20 @@ fn a_host_that_is_late_in_every_step_is_not_excused_in_each() {
     assert!(commits(&mut world, 40, 120.0));
     assert!(faults(&mut world) < 10);
 }
+
+#[test]
+fn a_hang_adds_under_30_s_to_the_passes_of_a_step_with_a_bad_batch() {
+    for (mode, passes) in [(Constant, 6.0), (Balanced, 8.0)] {
+        for (flaw, hung) in
+            [(Flaw::Raises, "g1r0"), (Flaw::NotFinite, "g1r0"), (Flaw::Raises, "g0r0")]
+        {
+            let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(3, 1) };
+            (shape.spec.global_batch, shape.compute_time) = (mode, Duration::from_secs(20));
+            let mut world = at_step(shape, 0, 2);
+            world.inflict(Fault::BadBatch(GroupId(1), flaw), FOR_GOOD);
+            assert!(commits(&mut world, 1, 21.0));
+            world.inflict(Fault::Hang { node: holder(&world, hung), is_deaf: false }, FOR_GOOD);
+            assert!(commits(&mut world, 1, passes * 20.0 + 30.0), "{mode:?} {flaw:?} {hung}");
+        }
+    }
+}
