@@ -81,7 +81,7 @@ const ROWS: &[Row] = rows! {
     overhead.report_s: Assumed, Some([0.0005, 0.01]), "a small all-gather among 48 hosts";
     overhead.slower_exchange_fraction: Measured, Some([0.0, 0.3]), "Gloo, on a full link";
     overhead.device_gradients: Measured, Some([13.3, 24.4]), "counted, for the backend's reduction";
-    overhead.commit_s: Measured, Some([0.025, 0.15]), "27,648 stub hosts on shared VMs";
+    overhead.commit_s: Measured, Some([0.007, 0.07]), "real leads and scripted hosts on one VM";
     overhead.checks_s: Measured, None, "the default sample_share";
     costs.silence_s: Measured, None, "the leader's rule on a quiet cluster";
     costs.grace_s: Measured, None, "the leader's rule on a quiet cluster";

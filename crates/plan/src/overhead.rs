@@ -30,7 +30,7 @@ impl Default for Overhead {
     fn default() -> Self {
         Self {
             host_s: 0.026,
-            commit_s: 0.07,
+            commit_s: 0.012,
             checks_s: 0.005,
             report_s: 0.002,
             slower_exchange_fraction: 0.15,
