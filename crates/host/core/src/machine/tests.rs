@@ -1,12 +1,18 @@
 //! One host, driven through its public interface. The simulator tests hosts together.
 
+use bytes::Bytes;
 use spareline_protocol::{
-    BuiltModel, Chunk, Down, Generation, Inventory, NeedsGroup, RestoreId, Step, SumHandling, Up,
-    Vote,
+    Assignment, Blocker, BuiltModel, CheckpointCommand, Chunk, Down, Ending, Generation, HostPhase,
+    Inventory, NeedsGroup, Notice, PeerMessage, Rank, Request, RestoreId, Round, ShortCommit, Step,
+    StepRecord, SumHandling, TroubleKind, Up, Vote,
 };
 
 use super::*;
-use crate::{io::Route, task::Reduced, testing::*};
+use crate::{
+    io::Route,
+    task::{Done, Layout, Reduced, Task},
+    testing::*,
+};
 
 const LEADER: Route = Route::Coordinator(0);
 
