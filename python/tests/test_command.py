@@ -183,6 +183,11 @@ def test_a_run_begins_only_in_a_new_folder_and_only_once(cluster: Cluster):
     cluster.start("--groups 2")
     cluster.finish(2)
     assert "exists but holds no run" in cluster.output()
+    (cluster.dir / "store").mkdir()
+    cluster.start("--groups 2")
+    cluster.finish(2)
+    assert f"--from-store {cluster.dir / 'store'}" in cluster.output()
+    (cluster.dir / "store").rmdir()
     cluster.dir.rmdir()
 
     options = f"--groups 2 --store {cluster.out / 'store'}"

@@ -32,7 +32,7 @@ pub struct Args {
     /// This checkpoint, not the newest
     #[arg(long, value_name = "N")]
     step: Option<u64>,
-    /// Include the optimizer's state
+    /// Include the optimizer's state, and the entries of the script's `state`
     #[arg(long)]
     optimizer: bool,
     /// If the ranks' copies of a parameter differ, take the lowest rank's

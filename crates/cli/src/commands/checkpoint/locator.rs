@@ -281,7 +281,10 @@ impl Locator {
             let of_step = step.map(|step| format!(" of step {step}")).unwrap_or_default();
             Refusal::new(
                 format!("there is no complete checkpoint{of_step}"),
-                "`spareline checkpoint list` shows what there is; `checkpoint save` makes one",
+                format!(
+                    "`spareline checkpoint list`, without {run_flag}, shows each run's log steps; \
+                     `checkpoint save` makes a checkpoint"
+                ),
             )
         })?;
         let Found { run, step, .. } = found;

@@ -271,6 +271,16 @@ fn check_same_run(before: &RunSpec, now: &RunSpec) -> Result<(), Refusal> {
 }
 
 fn not_made_here(path: &Path) -> Refusal {
+    let store = path.join("store");
+    if store.is_dir() {
+        return Refusal::new(
+            format!("{} has a store, but not the rest of its run", path.display()),
+            format!(
+                "to go on from that store, pass the run's flags, a new --dir and --from-store {}",
+                store.display()
+            ),
+        );
+    }
     Refusal::new(
         format!("{} exists but holds no run, as does a volume that is not mounted", path.display()),
         format!(
