@@ -167,7 +167,7 @@ test-fixed-bugs: extension release environments
 PROMISE_SEEDS ?= 0..20
 test-promises: extension release
 	status=0; for family in '' $(addprefix --family=,machines run launch losses restores rollbacks \
-		constant mistakes trainers slurm pods tutorial); do \
+		constant evaluate backend cordons relays mistakes trainers slurm pods tutorial); do \
 		SPARELINE_PROGRAM=$(TARGET)/release/spareline python testing/promises/check.py $$family \
 			--seeds $(PROMISE_SEEDS) --jobs $$((($$(nproc) + 1) / 2)) || status=1; done; exit $$status
 

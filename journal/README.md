@@ -36,6 +36,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [One pass for each bucket](one-pass-for-each-bucket.md) | Native passes, a GPU's counts, and why CPUs get no transport of their own. |
 | [What the checks of a script cost](what-the-checks-cost.md) | A gradient is read only once the script holds it. |
 | [An update in the cache](an-update-in-the-cache.md) | The prepared update, and why the digest before it stays. |
+| [A step in one pass](a-step-in-one-pass.md) | A native Adam with PyTorch's bits, and sums past the page cache. |
 | [The tail of the exchange](the-tail-of-the-exchange.md) | What followed the backward pass, and the host's time on a GPU. |
 | [What a fault costs](what-a-fault-costs.md) | Each part of an eviction and of a return, against its floor. |
 | [Returns beside the pass](returns-beside-the-pass.md) | Trials at every return, the step's budget, heavy tails, and what stays over 30 s. |
@@ -129,6 +130,8 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [An audit of stored sums, rewinds, resizes and power loss](audit-of-changes-and-power-loss.md) | Confirmed commands, real power cuts, and a replaced coordinator that could not restart. |
 | [Auditing PyTorch runs from outside](auditing-pytorch-from-outside.md) | An export of lost steps, a leader that ignored its operator, and nine planted bugs. |
 | [The audit before the release](the-audit-before-the-release.md) | Two silent errors from a check of scripts, a starved group, and ten planted bugs. |
+| [The first promise check](the-first-promise-check.md) | Each promise's verdict at 51cc3b88. |
+| [The promise check of the new manual](the-promise-check-of-the-new-manual.md) | New promises and families, and a rollback that waited for nobody. |
 | [The promise check after the first fixes](the-promise-check-after-the-first-fixes.md) | What is still broken, three new families, and a short run for CI. |
 | [The second promise check](the-second-promise-check.md) | New processes that outvote an older one, a last host that cannot save, and a family of losses. |
 | [The third promise check](the-third-promise-check.md) | The fixes to hangs and dead networks hold, two open bugs still show, and a halt came ten minutes late. |
