@@ -293,7 +293,7 @@ impl Host {
             PeerMessage::Part { generation, step, .. }
             | PeerMessage::Summed { generation, step, .. } => {
                 #[cfg(feature = "sabotage")]
-                let generation = super::sabotage::generation_of(generation, round.generation);
+                let generation = crate::sabotage::generation_of(generation, round.generation);
                 match (generation, step).cmp(&(round.generation, round.step)) {
                     // This is what keeps the gradient of a fenced group out of every later sum.
                     Ordering::Less => self.step.reject(view, peer, (generation, step), out),
