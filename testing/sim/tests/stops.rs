@@ -625,3 +625,20 @@ fn the_only_host_that_outlives_the_signals_saves_to_the_store() {
     let newest = |it: &World| it.run_state().unwrap().catalog().newest_in(Tier::Store);
     assert!(world.run_until(secs(60), |it| newest(it) >= Some(Step(3))).unwrap());
 }
+
+/// The checker must refuse a checkpoint with a lone shard here.
+#[test]
+fn the_store_is_no_second_copy_for_a_signalled_host_while_others_stay() {
+    let mut shape = Shape::plain(2, 1);
+    (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (1, 2);
+    shape.spec.store = Some("store".into());
+    let mut world = at_step_3(shape);
+    let [lone, other] = ["g0r0", "g1r0"].map(|slot| staging::holder(&world, slot));
+    let from = world.host_nodes().filter(|&node| node != lone).collect();
+    restart(&mut world, other);
+    let cut = Fault::Cut { from, to: vec![lone], is_one_way: false, severs: true };
+    world.inflict(cut, staging::FOR_GOOD);
+    assert_eq!(world.run_for(secs(10)), Ok(()));
+    world.inflict(Fault::Terminate(lone), staging::FOR_GOOD);
+    assert_eq!(world.run_for(secs(60)), Ok(()));
+}

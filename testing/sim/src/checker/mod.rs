@@ -14,7 +14,7 @@ mod steps;
 mod store;
 mod sums;
 
-use spareline_coordinator_core::run_state::{CatalogChange, Change, Phase};
+use spareline_coordinator_core::run_state::{CatalogChange, Change};
 use spareline_protocol::{Ending, LogId, RefusalKind, Step};
 
 pub use self::checkpoints::are_apart;
@@ -170,12 +170,7 @@ impl World {
             Change::RollbackOrdered => self.checker.rollbacks.is_ordered = true,
             Change::Catalog(CatalogChange::Complete { step, ref shards }) => {
                 self.check_holders(by, log_id, shards);
-                let is_stopping = self.run_state_of(by).is_none_or(|it| {
-                    let life = |&host| it.assignments().host(host).peer.incarnation.0;
-                    let mut lives = shards.iter().flat_map(|shard| &shard.holders).map(life);
-                    matches!(it.phase(), Phase::Stopping | Phase::Ended(_))
-                        || lives.all(|life| self.checker.terminated.contains(&life))
-                });
+                let is_stopping = self.may_be_last_save(by, shards, decided_at);
                 self.check_checkpoint(log_id, step, shards, is_stopping);
             }
             Change::Catalog(CatalogChange::Durable { step }) => self.check_durable(step),
