@@ -278,6 +278,26 @@ mod tests {
     }
 
     #[test]
+    fn the_guess_of_a_source_that_dies_before_it_confirms_is_asked_for_again() {
+        for dies_before_commit in [false, true] {
+            let mut pair = Pair::after_guess(Some(WRONG));
+            pair.deliver();
+            if !dies_before_commit {
+                pair.standby_hears_commit();
+                assert!(!pair.asks_again());
+            }
+            pair.standby.on_connection_lost(peer(1).incarnation);
+            if dies_before_commit {
+                pair.standby_hears_commit();
+            }
+            assert!(pair.standby.needs_requests());
+            assert_eq!((pair.sum(), pair.asks_again()), (None, true));
+            pair.standby.on_block(ms(0), peer(2).incarnation, at(5), 0, RIGHT);
+            assert_eq!(pair.sum(), Some(vec![RIGHT]));
+        }
+    }
+
+    #[test]
     fn what_a_trainer_reduces_is_kept_for_a_standby_only_once_one_has_been_heard_of() {
         let (mut guesses, mut view, mut out) = (Guesses::default(), view(&[0, 1], 5), Vec::new());
         let (sums, generation) = (Sums::default(), view.round.generation);
