@@ -26,6 +26,34 @@ Three seeds at a time shared four cores with compilers, on a machine of 32 cores
 | `machines` | 881090 | 47a3ff24 with the fix below | 378 steps, 768 commands, 27 faults: held |
 | by the last digit: pytorch-ends | 881104 | 47a3ff24 with the fix below | 150 steps, 865 commands, 3 faults: held |
 | by the last digit: sharded | 881116 | 47a3ff24 with the fix below | 167 steps, 878 commands, 12 faults: held |
+| `trainers` | 881130 | 47a3ff24 with the fix below | 200 steps, 306 commands, 2 faults: held |
+| `launch` | 881120 | 47a3ff24 with the fix below | 120 steps, 478 commands, 4 faults: held |
+| `pods` | 881150 | 47a3ff24 with the fix below | 102 steps, 181 commands, 4 faults: held |
+| `tutorial` | 881160 | 47a3ff24 with the fix below | 0 steps, 0 commands, 1 faults: held (no final log) |
+| by the last digit: pytorch-ends, with `{"evaluate":{"every":1,"parts":7}}` | 881124 | f3427d4c | 71 steps, 679 commands, 8 faults: held |
+| `mistakes` | 881140 | 47a3ff24 with the fix below | 120 steps, 1240 commands, 2 faults: held |
+| `launch`, with `{"evaluate":{"every":2,"parts":null}}` | 881121 | f3427d4c | 120 steps, 307 commands, 3 faults: held |
+| `trainers` | 881191 | f3427d4c | 200 steps, 318 commands, 2 faults: held |
+| `rollbacks`, with `{"evaluate":{"every":1,"parts":null}}` | 881022 | f3427d4c | 189 steps, 2718 commands, 33 faults: held |
+| by the last digit: narrow | 881177 | f3427d4c | 30 steps, 938 commands, 19 faults: held |
+| `losses` | 881200 | f3427d4c | 203 steps, 475 commands, 25 faults: held |
+| `cordons` | 881223 | f3427d4c | 151 steps, 603 commands, 17 faults: held |
+| `cordons` | 881222 | ab5625b4 | 900 steps, 633 commands, 30 faults: held |
+| `backend` | 881231 | ab5625b4 | 67 steps, 1030 commands, 13 faults: held |
+| `evaluate` | 881212 | ab5625b4 | 86 steps, 522 commands, 17 faults: held |
+| `restores` | 881071 | ab5625b4 | 74 steps, 1074 commands, 10 faults: held |
+| `constant` | 881013 | ab5625b4 | 187 steps, 1171 commands, 9 faults: held |
+| `relays` | 881241 | ab5625b4 | 200 steps, 701 commands, 35 faults: held |
+| `cordons` | 881221 | ab5625b4 | 320 steps, 553 commands, 13 faults: held |
+| `evaluate` | 881213 | fa7fec6f | 63 steps, 490 commands, 23 faults: held |
+| `rollbacks` | 881021 | ab5625b4 | 415 steps, 1745 commands, 37 faults: held |
+| by the last digit: long-steps | 881199 | fa7fec6f | 10 steps, 968 commands, 4 faults: held |
+| by the last digit: pytorch, with `{"rounds":["evaluation"],"seconds":0,"fault":"kill","ending":"stop","store":true,"second_run_faults":0}` | 881251 | fa7fec6f | 26 steps, 354 commands, 3 faults: held |
+| by the last digit: operators, with `{"rounds":["host_leaves","host_leaves","host_leaves"]}` | 881005 | fa7fec6f | 148 steps, 732 commands, 26 faults: held |
+| `evaluate` | 881214 | fa7fec6f | 135 steps, 1090 commands, 22 faults: held |
+
+All 43 runs held, with 7,700 steps, 34,000 commands and 690 faults. None exercised D6, D82, D87 or D88: the last two are checked only if a blackout with intact disks ends in a rollback.
+None met the open bug that breaks B12 with three coordinators.
 
 ## Additions to the checker
 
