@@ -69,3 +69,8 @@ None of these loses a commit or gives other weights.
 | [A fatal batch that only one machine can try](limits-that-stay.md#a-lone-machine-that-keeps-crashing) | The machine may be the cause, and a skip would lose sound data. |
 
 [A dead NIC in the set-up](bugs/a-dead-nic-in-the-set-up-costs-a-mate.md) has no such proof. It was not attempted.
+
+## Seeds
+
+At 503584e2, seeds 900000 to 903000 passed, and at f3427d4c seeds 1000000 to 1008000. Of 593 seeds with long steps from 1100000 on, 1111825 broke the 30 s.
+Its main group hung in an update for 20 s, and the next one then repeated its work with passes of 19 s. That is the [limit that stays](sharing-an-evaluation.md#two-limits-that-stay).

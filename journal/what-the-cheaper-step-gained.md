@@ -42,3 +42,23 @@ The two reductions were not timed side by side with the same kernels, and the tr
 
 **Checks of 6f67e1ae.** The simulator passed the seeds 20000..26000 and 8100000..8114000, and `kestrel.toml` passed through leads.
 The promise check held in two fresh seeds of each of seven families, beside a build: the default, `machines`, `run`, `launch`, `losses`, `restores` and `rollbacks`, from 921000, 922000 and so on. None of them exercised D87 or D88.
+
+## After the one-pass update and the new buckets
+
+bbd3c4f0 (old) and 6facf8b5 (new) in turns, with `steps.py --steps 12 --turns 1`, four shapes at a time on an idle VM with 32 AMD EPYC cores.
+Each cell has the ratio of the means, that of the medians, the added milliseconds, and the extra memory in gradients.
+
+|shape|old 1|old 2|old 3|new 1|new 2|new 3|
+|-|-|-|-|-|-|-|
+|ddp4|1.062/1.054/100/2.21|1.076/1.068/123/2.20|1.070/1.066/112/2.20|1.005/0.999/8/2.23|1.005/1.008/8/2.24|1.003/0.998/4/2.23|
+|hsdp2|cut off|cut off|1.125/1.119/301/2.41|1.023/1.024/57/2.33|1.006/1.012/14/2.35|1.017/1.010/41/2.29|
+|link-bound|1.169/1.165/178/2.19|1.183/1.162/190/2.19|1.227/1.169/230/2.19|1.096/1.103/99/2.23|1.099/1.102/101/2.23|1.101/1.097/104/2.23|
+|launch-bound|0.979/1.012/-20/2.42|1.287/1.328/187/2.37|1.570/1.618/342/2.42|1.281/1.254/164/2.48|1.102/1.107/63/2.45|1.065/1.051/39/2.51|
+|short|1.390/1.251/55/4.00|1.362/1.306/49/4.12|1.335/1.217/45/4.12|1.176/1.087/24/4.15|1.076/1.064/10/4.14|1.098/1.068/13/4.14|
+|clipped|1.316/1.317/198/2.22|1.277/1.255/171/2.25|1.298/1.288/184/2.28|1.034/1.031/21/2.19|1.029/1.016/18/2.20|1.017/1.014/10/2.20|
+|uneven|1.303/1.275/238/2.30|1.280/1.245/219/2.29|1.298/1.234/235/2.26|1.035/1.015/28/2.17|1.024/1.023/19/2.16|1.059/1.047/45/2.17|
+|many-tensors|1.271/1.271/316/2.56|1.272/1.260/316/2.56|1.280/1.237/327/2.57|1.024/0.995/28/2.62|1.064/1.034/73/2.63|1.031/1.001/36/2.63|
+|short --noisy|1.344/1.269/48/3.86|1.291/1.213/41/3.87|1.293/1.220/42/3.87|1.054/1.034/8/4.17|1.056/1.027/8/4.18|1.097/1.076/14/4.17|
+
+Our limit of 150 s cut two old runs of `hsdp2` off. Plain PyTorch's own `launch-bound` took 583 to 961 ms, so that row shows little.
+`link-bound` has gained nothing since 6f67e1ae, although single runs on the way gave 1.07 and 1.08. Its median step has even risen, from 1.07 to 1.10, and we have not traced that.
