@@ -135,12 +135,17 @@ impl<'a> Supervisor<'a> {
         if self.status.has_no_log {
             return outcome;
         }
+        self.write_steps().await?;
+        self.end_coordinators().await;
+        outcome
+    }
+
+    async fn write_steps(&self) -> anyhow::Result<()> {
         match self.client.log().await {
             Ok(log) => self.folder.write_steps(&log)?,
             Err(error) => tracing::debug!(%error, "steps.jsonl is not written"),
         }
-        self.end_coordinators().await;
-        outcome
+        Ok(())
     }
 
     /// A coordinator that is killed leaves nothing from which a later release could go on.
@@ -289,7 +294,14 @@ impl<'a> Supervisor<'a> {
             self.client.clone().with_timeout(STATUS_TIMEOUT).status(Detail::Hosts).await
         {
             self.is_status_fresh = status.current;
+            let has_just_stopped =
+                status.state == State::Stopped && self.status.state != State::Stopped;
             self.observe(status);
+            // Coordinators that have had a SIGTERM may go just as the last host has exited.
+            if has_just_stopped && self.is_status_fresh && self.has_trained {
+                // An error of the disk must not end the hosts. The write at the end reports it.
+                let _ = self.write_steps().await;
+            }
         }
         if self.status.has_no_log {
             return Err(Refusal::new(
