@@ -75,8 +75,15 @@ def hang(cluster: Cluster, group: int, rank: int) -> None:
 
 def drain(cluster: Cluster, group: int, rank: int) -> None:
     leaver = cluster.holder(group, rank)
+    pid = cluster.pids()[leaver]
     cluster.send(SIGTERM, leaver)
-    cluster.until("it had been relieved", lambda: cluster.holder(group, rank) != leaver)
+
+    def is_relieved() -> bool:
+        # The launcher starts it again, and that process may get the slot before the spare does.
+        holder = cluster.holder(group, rank)
+        return holder != leaver or cluster.pids().get(leaver) not in (None, pid)
+
+    cluster.until("it had been relieved", is_relieved)
     cluster.train(groups=GROUPS)
 
 
