@@ -35,3 +35,15 @@ So the limit grows by a second for each 50 MiB by which the largest shard, known
 Taking the sizes from the last checkpoint would have missed the first save.
 
 A large *buffer* has no parameters, so its shard gets the extra time only once it is written, for its copy.
+
+## Against the server's own rate
+
+`benchmarks/store.py --size-mb 2000`, with MinIO and four hosts on eight cores and in memory, bbd3c4f0 and fa7fec6f in turns. MB/s, ours / rclone's:
+
+| | Old 1 | New 1 | Old 2 | New 2 | Old 3 | New 3 |
+|---|---|---|---|---|---|---|
+| Up | 910 / 797 | 1203 / 654 | 1038 / 863 | 1225 / 914 | 1380 / 981 | 1457 / 1112 |
+| Down | 872 / 2032 | 497 / 1051 | 622 / 1401 | 653 / 1392 | 877 / 1942 | 882 / 1927 |
+
+The new version hashes a download as it arrives, and has eight parts in flight. We expected a clear gain, and got two points of rclone's rate: loopback has no latency to hide.
+Our time runs from the hosts' start to the leader's decision, and a host writes a shard to its disk only once it has all of it. We have not split those 2.3 s.

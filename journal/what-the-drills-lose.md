@@ -43,3 +43,15 @@ From these parts we project 93.5% for the whole of `one-group.toml`, and about 9
 - In the first, 5 points are the 11 ms that a step takes beyond its ideal: the update, the exchange and the commit of 32 hosts on 32 cores. A paused leader costs 0.24 s, a paused group 0.19 s, and a hang 0.17 s and six steps of its group.
 - In the second, a resync of 96 MB at 100 Mbit/s takes 4.7 steps. Four returns and a killed joiner thus cost about 26 batches, or 5.8 points, and the usual step costs 2.5. That is 91.7% before any stall.
   Only spares that already have a rank's state could do much better. Each would fetch every sum, and we have not built that.
+
+## Whole runs
+
+bbd3c4f0 and fa7fec6f in turns, with each drill on 12 of a VM's 32 cores. Other guests took some of its CPU time.
+
+| Goodput in percent | Old 1 | New 1 | Old 2 | New 2 | Old 3 | New 3 |
+|---|--:|--:|--:|--:|--:|--:|
+| `one-group` | 91.3 | 83.6 | 88.8 | 90.5 | 89.2 | 92.7 |
+| `cascade` | 84.7 | 88.0 | 85.0 | 89.1 | 84.4 | 90.1 |
+| Seconds that the VM waited for its CPUs | 6 | 225 | 32 | 28 | 21 | 0.3 |
+
+`cascade` has gained about 4 points. `one-group` follows the VM's wait, so these runs show no gain there. Both miss their targets, of 94 and 92%.
