@@ -86,3 +86,10 @@ So a checkpoint that is really lost now costs up to two minutes more if any host
 
 It was compared with that of fcbdf770. The shorter text had lost exceptions, and so promised too much: that a step which is late always goes on, that no return makes other groups wait,
 that all damage on the network is caught, that new processes are always compared with the log, and that every sum is on three disks. Those sentences have their limits again.
+
+## After the last fixes
+
+At 66815f32, seeds 36700001 and 36700002 of `run` and 36700011 of `launch` held.
+Of the simulator's seeds 1200000 to 1215000, 1200475 fails there, and is still open. In a run of one group, a drained host's replacement has step 8 when step 9 commits
+and it gets the slot. The drained host is dismissed 7 ms later, although nobody else in its lane has that sum, so the replacement loses the state and is blamed.
+We have not found out whether that race is new.
