@@ -239,7 +239,8 @@ proptest! {
         }
         blackout(&mut rig);
         rig.shard_stores.iter_mut().for_each(|shard_store| shard_store.is_full = false);
-        let last = (rig.position.0 / 10 + 8) * 10;
+        // A checkpoint from before the restore rightly stays until two newer ones can be read.
+        let last = (rig.position.0 / 10 + 8).max(rig.committed.0 / 10 + 2) * 10;
         rig.run_to(last + 9);
         prop_assert_eq!(rig.durable.last(), Some(&last));
         let passed = rig.steps_on_disks().into_iter().filter(|&step| step <= last);
