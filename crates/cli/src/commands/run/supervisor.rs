@@ -191,6 +191,12 @@ impl<'a> Supervisor<'a> {
                 () = tokio::time::sleep(TICK) => None,
                 signal = signals.next() => Some(signal),
             };
+            // Training may have begun since the last poll, and must then be saved.
+            if (stop, signal) == (Stop::NotAsked, Some(StopSignal::Interrupt))
+                && !self.is_training()
+            {
+                self.poll().await?;
+            }
             match self.advance_stop(stop, signal).await? {
                 Some(next) => stop = next,
                 None => return Ok(Exit::Interrupted),
@@ -253,8 +259,7 @@ impl<'a> Supervisor<'a> {
         stop: Stop,
         signal: Option<StopSignal>,
     ) -> anyhow::Result<Option<Stop>> {
-        let is_training = matches!(self.status.state, State::Training | State::Reduced);
-        let saves = is_training || self.has_trained && signal == Some(StopSignal::Terminate);
+        let saves = self.is_training() || self.has_trained && signal == Some(StopSignal::Terminate);
         Ok(match (stop, signal) {
             (Stop::NotAsked, Some(_)) if saves => {
                 eprintln!("finishing the step and saving; Ctrl-C again stops at once");
@@ -274,6 +279,10 @@ impl<'a> Supervisor<'a> {
             }
             _ => Some(stop),
         })
+    }
+
+    fn is_training(&self) -> bool {
+        matches!(self.status.state, State::Training | State::Reduced)
     }
 
     fn start_due(&mut self, may_start: fn(&Node) -> bool) -> anyhow::Result<()> {
