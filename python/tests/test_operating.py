@@ -59,9 +59,9 @@ def test_a_slow_machine_and_a_hang_are_found_and_removed_as_the_runbook_says(clu
     cluster.until("the log had its frames", lambda: "at stuck_in_my_" in cluster.command("log"))
     assert "stuck_in_my_kernel" in cluster.command("stacks", hung)
     assert "stuck_in_my_kernel" in (cluster.dir / f"logs/{hung}.log").read_text()
+    pid = cluster.pids()[hung]
     cluster.command("cordon", hung)
     cluster.command("drain", hung, "--wait")
-    pid = cluster.pids()[hung]
     cluster.until("its process had ended", lambda: not is_running(pid))
 
     cluster.train(groups=3)
