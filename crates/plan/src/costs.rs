@@ -1,4 +1,19 @@
 //! What a fault costs under Spareline. `inputs.rs` says where each default comes from.
+//!
+//! | Event | Everyone waits for | Its group is out for |
+//! |---|---|---|
+//! | A worker crashes | `reconnect_s` and the exchange, less what was left of the step | the spare's warm-up, `rendezvous_s`, the resync and `rejoin_steps` |
+//! | It falls silent | that, and `silence_s` less what was left of the step | that, after `grace_s` |
+//! | It hangs | the longest of `hang_s`, `hang_steps` and what two steps of its group are worth | that, after it is noticed |
+//! | It is slow | `slow_steps` slow steps, or two hangs if it is that slow; every step, if it is not worth evicting | that, after it is noticed |
+//! | A link to a peer breaks | four thirds of `link_timeout_s` | that, after it is noticed |
+//! | A group returns | the transfer at `transfer_fraction` of `link_gbit`, and half of `reconnect_s`; nothing if that copy would be too slow, and chunks serve | `check_steps`, for which all wait with a `"constant"` batch |
+//! | The leader falls silent | `failover_s`; a crash costs nothing | |
+//! | Most coordinators are down | their return, and `gate_s` if they were restarted | |
+//! | A lane is lost | the processes' start, the load, and the replay from the newest checkpoint | |
+//!
+//! A fault of one GPU takes a whole machine block of spares. While a block is borrowed from another
+//! domain, every step pays `borrowed_link_s`. A replay is assumed to recompute every step.
 
 use serde::{Deserialize, Serialize};
 

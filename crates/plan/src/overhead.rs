@@ -1,4 +1,12 @@
 //! The inputs for what a step without faults costs.
+//!
+//! That is the sum of `host_s`, `commit_s` and `checks_s`, and of three derived parts:
+//!
+//! | Key in `[overhead]` | How it is derived |
+//! |---|---|
+//! | `exchange_s` | The gradient is on links of `link_gbit` for `slower_exchange_fraction` longer than in plain PyTorch. What the last of the `microbatches` does not hide counts, and so does `report_s`. |
+//! | `device_s` | `device_gradients` times the gradient's size, at `memory_gb_s`. |
+//! | `stored_sum_s` | A machine writes its share of three copies of the sum at `disk_gb_s`. By default a whole step hides that. With `stored_sums = "sync"`, only the last micro-batch's backward pass does. |
 
 use serde::{Deserialize, Serialize};
 

@@ -9,6 +9,9 @@ use serde::Deserialize;
 /// The metadata key under which a shard says where its pieces belong, as
 /// `{"NAME": {"shape": [6, 4], "ranges": [[[0, 1], [3, 4]], [[0, 2]]]}}`. A piece that has only some
 /// of those elements adds their positions in row-major order, as `"flat": [1, 3]`.
+///
+/// `shape` is the whole tensor's. `ranges` lists, for each dimension, the half-open ranges that the
+/// shard has: one for a box, and several for a strided shard. A tensor that is not listed is whole.
 pub const PIECES_KEY: &str = "spareline.pieces";
 
 /// The part of one tensor that one rank holds.
