@@ -7,7 +7,13 @@
 //! - [`pieces`] reads a shard, and an [`Export`] joins shards into plain files.
 //! - [`read_origin`] gives a trainer the checkpoint that its run starts from.
 //!
-//! `docs/CHECKPOINTS.md` describes the files.
+//! `docs/CHECKPOINTS.md` lists the files. A manifest begins with the BLAKE3 of the rest of its bytes.
+//! It lists the shards with their checksums, the run's shape and origin, the step log up to its
+//! step, and how many batches each group had skipped.
+//!
+//! A shard is a plain safetensors file whose tensors have their global names. Its metadata, which
+//! `piece.rs` describes, says where each belongs. Names that begin with `optimizer.` or
+//! `spareline.` are not part of the model.
 
 #![warn(missing_docs)]
 
