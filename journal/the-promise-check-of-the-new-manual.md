@@ -90,6 +90,6 @@ that all damage on the network is caught, that new processes are always compared
 ## After the last fixes
 
 At 66815f32, seeds 36700001 and 36700002 of `run` and 36700011 of `launch` held.
-Of the simulator's seeds 1200000 to 1215000, 1200475 fails there, and is still open. In a run of one group, a drained host's replacement has step 8 when step 9 commits
+Of the simulator's seeds 1200000 to 1215000, 1200475 failed there. In a run of one group, a drained host's replacement has step 8 when step 9 commits
 and it gets the slot. The drained host is dismissed 7 ms later, although nobody else in its lane has that sum, so the replacement loses the state and is blamed.
-We have not found out whether that race is new.
+The race came with votes by section, and [is fixed](bugs/a-drained-host-takes-the-last-sum-along.md).

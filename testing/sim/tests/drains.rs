@@ -77,6 +77,28 @@ fn a_lone_group_does_not_hold_back_one_step_for_the_whole_of_a_slow_resync() {
     }
 }
 
+/// The drained host's vote was its section's, and it loses its slot before it reports again.
+#[test]
+fn a_drained_host_behind_a_lead_stays_until_its_successor_has_the_last_sum() {
+    for seed in 0..8 {
+        let mut shape =
+            Shape { ballast_bytes: 1_100_000, own_exchange: true, ..Shape::plain(1, 4) };
+        (shape.link_bytes_per_s, shape.parameters) = (Some(20_000_000), 1 << 30);
+        // The successor's resync ends at various times before the commit that gives it the slot.
+        (shape.compute_time, shape.chunk_time) = (SECOND * 3 / 10, SECOND / 100 * seed as u32);
+        (shape.spec.relays, shape.spec.stored_sums) = (Some(true), StoredSumsMode::Off);
+        shape.spec.timeouts.heartbeat_min = SECOND * 7 / 10;
+        let mut world = staging::at_step(shape, seed, 6);
+        let drained = staging::holder(&world, "g0r2");
+        world.command(Command::Drain { host: world.name(drained).into() });
+        train(&mut world, 12);
+        assert_ne!(staging::holder(&world, "g0r2"), drained);
+        let log = world.take_changes();
+        assert!(log.iter().any(|it| matches!(it, Change::Dismissed(_))));
+        assert!(!log.iter().any(|it| matches!(it, Change::Fault { .. } | Change::Restore { .. })));
+    }
+}
+
 fn train(world: &mut World, steps: u64) {
     let last = Step(world.committed().0 + steps);
     assert_eq!(world.run_until(LIMIT, |world| world.committed() >= last), Ok(true));

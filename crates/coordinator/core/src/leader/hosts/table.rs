@@ -17,7 +17,10 @@ use super::{
     timing::TimingStats,
     votes::Votes,
 };
-use crate::run_state::{Change, RunState};
+use crate::{
+    placement::Move,
+    run_state::{Change, RunState},
+};
 
 /// A new leader waits this much longer than its heartbeat timeout, for each host in the run, before
 /// it counts any host as silent.
@@ -308,6 +311,17 @@ impl HostTable {
             let id = run_state.assignments().holder(first).and_then(|it| run_state.pass_id(it));
             self.groups[first.group.index()]
                 .set_total(id.zip(self.votes.pass(first.group).cloned()));
+        }
+    }
+
+    /// Call this before moves are proposed. A section's vote is kept by slot, so a host that leaves its
+    /// slot would seem to lack that step's sum, and could be dismissed with the last copy of it.
+    pub fn keep_votes(&mut self, now: Now, run_state: &RunState, moves: &[Move]) {
+        let holders = moves.iter().filter_map(|to| run_state.assignments().holder(to.slot));
+        for host in holders.chain(moves.iter().map(|to| to.host)) {
+            if let Some(held) = self.view(now, run_state).holding(host) {
+                self.sessions[host.index()].report.holding = Some(held);
+            }
         }
     }
 
