@@ -25,10 +25,10 @@ pub const HISTORY_LIMIT: &str = "SPARELINE_HISTORY_MIB";
 const MIB_MAX_BY_DEFAULT: u32 = 1024;
 const END_OF_TRUNCATED: &[u8] = b"\"event\":\"truncated\"}\n";
 
-/// A line of a history. `docs/DRILLS.md` says when each is written.
+/// A line of a history. `testing/drill/README.md` says when each is written.
 #[derive(Clone, Debug, Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
-#[allow(missing_docs, reason = "the fields are a file format, which `docs/DRILLS.md` describes")]
+#[allow(missing_docs, reason = "`testing/drill/README.md` describes the fields")]
 pub enum Event<'a> {
     /// A coordinator has applied the log entry that commits a step.
     Committed {

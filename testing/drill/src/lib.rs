@@ -3,7 +3,7 @@
 //! [`run`] takes a [`Scenario`] from launch to report. The `director` decides when each fault
 //! strikes and whom, and the `stage` injects it: by signals through the `fleet`, by hooks through
 //! the `hook_server`, and on `disk`. The `status_poller` and the `histories` tell both what the run
-//! is doing. `docs/DRILLS.md` describes scenarios and records.
+//! is doing. `docs/DRILLS.md` describes scenarios, and `testing/drill/README.md` records.
 
 mod aim;
 mod director;

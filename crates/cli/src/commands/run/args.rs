@@ -128,7 +128,7 @@ impl Args {
         let hosts = spec.slot_count() as u64 + u64::from(self.spares(&spec));
         if hosts > HOSTS_MAX {
             let cause = format!("that would start {hosts} training processes on this machine");
-            return Err(Refusal::new(cause, "see docs/PYTORCH.md for a run on several machines"));
+            return Err(Refusal::new(cause, "see docs/DEPLOYMENT.md for several machines"));
         }
         Ok(spec)
     }
