@@ -6,6 +6,8 @@ megatron_script.py OUT spareline|plain|export [the recipe's options]
 import json
 import os
 import sys
+from collections.abc import Iterator
+from itertools import count
 from pathlib import Path
 from signal import SIGKILL, raise_signal
 
@@ -93,15 +95,19 @@ def train_with_spareline() -> None:
             order.unlink()
             raise_signal(SIGKILL)
 
-    def train_step(tokens: torch.Tensor) -> None:
+    def train_step(tokens: list[torch.Tensor]) -> None:
         if not run.is_warmup_pass:
             record("batches", step=run.current_step, batch=run.batch_id.batch)
         reports = run.forward_backward(**recipe.schedule_arguments(tokens, chunks))
         if commit := run.step(recipe.loss_of(args, reports)):
             record("steps", step=commit.step, norm=commit.grad_norm, loss=commit.loss)
 
-    def load(batch: spareline.BatchId) -> torch.Tensor:
-        return recipe.microbatches(batch.batch, batch.group * batch.ranks + batch.rank)
+    def load(batch: spareline.BatchId) -> spareline.Microbatches:
+        rank = batch.group * batch.ranks + batch.rank
+        return spareline.Microbatches(recipe.microbatches(batch.batch, rank))
+
+    def read(shard: spareline.StreamShard) -> Iterator[torch.Tensor]:
+        return (it for number in count() for it in recipe.microbatches(number, shard.index))
 
     def send(round, index, offers, *, is_guess, send=Round.send) -> None:
         record("sends", key=[run.current_step, run.group, dist.get_rank(), index], early=is_guess)
@@ -110,7 +116,8 @@ def train_with_spareline() -> None:
     if args.width > 32:  # Only then has the gradient several buckets.
         Round.send = send
     next(chunks[0].parameters()).register_hook(strike)
-    run.train(train_step, load, steps=args.steps)
+    source = spareline.Stream(read, microbatches=2, together=2) if args.stream else load
+    run.train(train_step, source, steps=args.steps)
     if run.is_main_group:
         save(mode)
         evaluate(run.forward_backward)
@@ -139,6 +146,7 @@ def build_with_rarer_settings():
 
 if __name__ == "__main__":
     recipe.parser.add_argument("--rarer", action="store_true")
+    recipe.parser.add_argument("--stream", action="store_true")
     out, mode, args = Path(sys.argv[1]), sys.argv[2], recipe.parser.parse_args(sys.argv[3:])
     torch.cuda.set_device(int(os.environ["LOCAL_RANK"]))
     (spareline if mode == "spareline" else dist).init_process_group("nccl")

@@ -8,7 +8,8 @@ import os
 import subprocess
 import sys
 from pathlib import Path
-from signal import SIGKILL
+from signal import SIGCONT, SIGKILL, SIGSTOP
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -16,7 +17,7 @@ import torch.distributed as dist
 
 from cluster import PATIENCE_S, Cluster, lines
 from megatron_script import parallel_state, recipe
-from spareline import BadInputError
+from spareline import BadInputError, Stream
 from spareline.integrations.megatron import MegatronRun, config
 from test_gpu_faults import OPTIONS
 
@@ -142,6 +143,39 @@ def test_a_blackout_a_rewind_and_another_tensor_parallel_size_change_no_weight(c
     compare(cluster, 4, case, [batches[step] for step in range(1, steps + 1)])
 
 
+@pytest.mark.skipif(not IS_FULL, reason="`make test-megatron-full` runs it")
+@pytest.mark.parametrize(
+    ("mode", "case"),
+    [
+        ("constant", "--tp=2 --bf16 --dropout=0.1"),
+        ("constant", "--ep=2 --experts=4 --zero --overlap --per-token"),
+        ("constant", "--pp=2 --chunks=2 --layers=4 --tied --dropout=0.1"),
+        ("balanced", "--pp=2 --tied --per-token"),
+        ("balanced", "--ep=2 --experts=4 --zero --overlap --per-token --rarer"),
+        ("balanced", "--pp=2 --chunks=2 --layers=4 --per-token --stream"),
+    ],
+)
+def test_a_batch_that_does_not_shrink_trains_as_without_faults(cluster: Cluster, mode, case):
+    def launch(flags: str, steps: int) -> None:
+        shape = f"--groups 3 --hosts-per-group 2 --spares 0 --coordinators 1 --seed 0 {OPTIONS}"
+        script = [SCRIPT, cluster.out, "spareline", f"--steps={steps}", *case.split()]
+        cluster.launch(f"{shape} {flags}", *script)
+
+    launch(f"--min-groups 2 --set global_batch={mode}", 10**6)
+    cluster.train(groups=3, steps=2)
+    cluster.send(SIGSTOP, paused := cluster.holder(0, 1))
+    cluster.train(groups=2, steps=3)
+    cluster.send(SIGCONT, paused)
+    cluster.train(groups=3, steps=2)
+    cluster.stop()
+    struck, steps, cluster.dir = cluster.export(), len(cluster.log()), cluster.out / "calm"
+    (cluster.out / "export.safetensors").unlink()
+    launch("--min-groups 3", steps)
+    cluster.finish()
+    error = 0 if mode == "constant" else 1e-4
+    torch.testing.assert_close(struck, cluster.export(), rtol=0, atol=error)
+
+
 @pytest.fixture
 def launch_example(cluster: Cluster, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", f"{SCRIPT.parent}:{EXAMPLES}", prepend=":")
@@ -205,6 +239,29 @@ def test_a_setting_that_cannot_be_honoured_is_refused_by_name(built, monkeypatch
         with monkeypatch.context() as patch, pytest.raises(BadInputError, match=f"{name} is "):
             patch.setattr(owner, name, value)
             MegatronRun(chunk, optimizer)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("calculate_per_token_loss", False),
+        ("hidden_dropout", 0.1),
+        ("attention_dropout", 0.1),
+        ("moe_input_jitter_eps", 0.1),
+        ("virtual_pipeline_model_parallel_size", 2),
+    ],
+)
+def test_a_setting_that_cannot_be_balanced_is_refused(built, monkeypatch, tmp_path, name, value):
+    monkeypatch.setenv("SPARELINE_DIR", str(tmp_path))
+    monkeypatch.setattr("spareline.Part.declare", lambda *_: None)  # There is no group to repair.
+    (chunk,), optimizer, _ = built
+    run = MegatronRun(chunk, optimizer)
+    group = SimpleNamespace(slot=SimpleNamespace(is_balanced=True))
+    settings = {"calculate_per_token_loss": True, "microbatch_group_size_per_vp_stage": 4}
+    vars(chunk.config).update(settings | {name: value})
+    with monkeypatch.context() as patch, pytest.raises(BadInputError, match=f"but {name} is "):
+        patch.setattr("spareline.parallel.replica_group.current", lambda: group)
+        run.train(print, Stream(lambda _: (), microbatches=4, together=2))
 
 
 def test_a_change_of_main_grad_must_be_declared(built, monkeypatch, tmp_path):

@@ -6,6 +6,7 @@ from typing import Any
 from megatron.core.distributed import DistributedDataParallel
 from megatron.core.optimizer import ChainedOptimizer, MegatronOptimizer
 
+from spareline.data.microbatches import OR_CONSTANT
 from spareline.errors import refusal
 
 _OWN_NETWORK = "it communicates outside torch.distributed, and could not reconnect after a fault"
@@ -75,6 +76,31 @@ def check_model(chunks: Sequence[Any]) -> None:
                 "finalize_model_grads_func is not set, so the schedule would reduce no gradient",
                 "set it to finalize_model_grads in the model's config, and remove your own call",
             )
+
+
+def check_balanced(config: Any, together: int) -> None:
+    """For a run that shares out micro-batches, always `together` of them at a time."""
+
+    def refuse(name: str, reason: str, hint: str) -> None:
+        cause = f'global_batch is "balanced", but {name} is {getattr(config, name)!r}, {reason}'
+        raise refusal(cause, f"{hint}, {OR_CONSTANT}")
+
+    if not config.calculate_per_token_loss:
+        refuse(
+            "calculate_per_token_loss",
+            "so a group with more micro-batches would give each of them less weight",
+            "turn it on",
+        )
+    for name in "hidden_dropout", "attention_dropout", "moe_input_jitter_eps":
+        if getattr(config, name):
+            refuse(name, "whose random numbers would depend on which groups are out", "turn it off")
+    size = config.microbatch_group_size_per_vp_stage
+    if config.virtual_pipeline_model_parallel_size and together % size:
+        refuse(
+            "virtual_pipeline_model_parallel_size",
+            f"and that schedule takes {size} micro-batches at a time",
+            f"train on a spareline.Stream(..., together={size})",
+        )
 
 
 def checked_optimizers(optimizer: Any) -> list[Any]:

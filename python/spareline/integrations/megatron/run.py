@@ -11,13 +11,14 @@ from megatron.core.pipeline_parallel import get_forward_backward_func
 from megatron.core.tensor_parallel.random import model_parallel_cuda_manual_seed
 from torch import Tensor, nn
 
-from spareline import Commit, Run
+from spareline import Commit, Run, Stream
 from spareline.errors import refusal
 from spareline.heuristics import Check
 from spareline.integrations.megatron.buckets import EarlyBuckets
-from spareline.integrations.megatron.config import check_model, checked_optimizers
+from spareline.integrations.megatron.config import check_balanced, check_model, checked_optimizers
 from spareline.integrations.megatron.experts import ExpertBiases
 from spareline.integrations.megatron.weights import Weights
+from spareline.parallel import replica_group
 
 # Megatron adds a few thousand to a seed, for each of its generators.
 _SEEDS = 2**62
@@ -177,6 +178,9 @@ class MegatronRun(Run):
 
     def train(self, step_fn: Callable[[Any], object], source: Any, **length: int | None) -> None:
         """See `Run.train`. Megatron's model has the final weights afterwards."""
+        if (group := replica_group.current()) is not None and group.slot.is_balanced:
+            together = source.together if isinstance(source, Stream) else 1
+            check_balanced(self._chunks[0].config, together)
         super().train(step_fn, source, **length)
         self.gather_weights()
 
