@@ -2,7 +2,7 @@
 
 - `observer` is what the loop sees. It hands each event to the checks that need it.
 - `requests` says which extra passes a check may ask for.
-- `warmup`, `probes` and `world_probes` test the body in passes that are thrown away.
+- `warmup`, `probes`, `world_probes` and `doubling` test the body in passes that are thrown away.
 - `body`, `gradient_edits`, `stray_writes` and `unsaved_tensors` watch the passes that train.
   `gradient_access` tells which gradients the script holds.
 - `unsaved_variables` watches the script's variables. `syntax`, `scopes`, `variables`, `flows`,

@@ -15,6 +15,9 @@ class Batch(Enum):
     WARMUP = auto()
     #: Some other batch, for such a pass.
     OTHER = auto()
+    #: The first one's micro-batches as a balanced run deals them, once or twice over.
+    DEALT_ONCE = auto()
+    DEALT_TWICE = auto()
     #: That of the task in progress. The new pass takes the place of the one that has just ended.
     AGAIN = auto()
 

@@ -10,6 +10,7 @@ from torch import nn
 from spareline import world
 from spareline.checks import world_probes
 from spareline.checks.body import LoopChecks
+from spareline.checks.doubling import check_doubling
 from spareline.checks.probes import Probes
 from spareline.checks.requests import Passes
 from spareline.checks.untouched import check_unchanged, check_untouched
@@ -38,6 +39,8 @@ class WarmupChecks:
         self._body, self._probes, self._restore = body, probes, restore
         self._attributes_before: Mapping[str, Value] = {}
         self._changed_attributes: dict[str, Value] = {}
+        #: Whether `divide_by` may be a count of tokens, and so undo a division by the group's.
+        self.may_count_tokens = True
 
     def before_first_pass(self) -> None:
         state = self._state
@@ -60,6 +63,10 @@ class WarmupChecks:
         """The first pass had changed these."""
         self._body.check_no_lazy_init(changed_buffers, self._changed_attributes)
 
+    def note_divisor(self, divisor: float) -> None:
+        """A pass that `probes` or `probes_for_balance` has asked for has called `run.step`."""
+        self._probes.divisor = divisor
+
     def probes(
         self, source: Source, first: BatchId, sharding: "Sharding | None", *, has_divisor: bool
     ) -> Passes[None]:
@@ -73,7 +80,14 @@ class WarmupChecks:
                     of_run = replace(first, groups=groups)
                     yield from world_probes.check_data_differs(probes, model, source, of_run)
             if Check.COLLECTIVES.is_on:
+                has_divisor &= self.may_count_tokens
                 yield from world_probes.check_collectives(
                     probes, model, sharding, groups, has_divisor=has_divisor
                 )
         check_unchanged(self._known, self._restore)
+
+    def probes_for_balance(self, sharding: "Sharding | None") -> Passes[None]:
+        """These follow the others, once the host knows that the run is a balanced one."""
+        if Check.MICRO_BATCHES.is_on:
+            yield from check_doubling(self._probes, sharding)
+            check_unchanged(self._known, self._restore)

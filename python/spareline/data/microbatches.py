@@ -1,14 +1,13 @@
 """Micro-batches that Spareline can see, and so can share out among the groups."""
 
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 
 from spareline.data.batch import BatchId, seed_everything
-from spareline.heuristics import Check
 
 OR_CONSTANT = 'or start the run with global_batch = "constant"'
 
@@ -36,6 +35,13 @@ class Piece(NamedTuple):
         return range(first * together, end * together)
 
 
+class Place(NamedTuple):
+    """That of a micro-batch in its batch, which is the pass's own or an absent group's."""
+
+    nth: int
+    is_own: bool
+
+
 class DealtMicrobatches(Microbatches):
     """Those of one pass. Each has the same random numbers, whichever group computes it.
 
@@ -45,8 +51,7 @@ class DealtMicrobatches(Microbatches):
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._seeds: list[int] = []
-        #: How many are the group's own, and the places that the body has asked for.
-        self._own, self._taken = 0, set[int]()
+        self._places: list[Place] = []
         #: The micro-batch whose numbers the generators give, and how to go on in the others'.
         self._drawing: int | None = None
         self._paused: dict[int | None, Callable[[], None]] = {}
@@ -55,13 +60,20 @@ class DealtMicrobatches(Microbatches):
         """The group's own batch comes first."""
         self.extend(batch[nth] for nth in places)
         self._seeds += [batch_id.seed_for(f"micro{nth}/{batch_id.rng_stream}") for nth in places]
-        self._own = self._own or len(self)
+        is_own = not self._places
+        self._places += [Place(nth, is_own) for nth in places]
 
     def __iter__(self) -> Iterator[Any]:
+        return self._seeding(enumerate(super().__iter__()))
+
+    def by_place(self) -> Generator[tuple[Place, Any], None, None]:
+        order = sorted(range(len(self)), key=self._places.__getitem__)
+        return self._seeding((nth, (self._places[nth], self[nth])) for nth in order)
+
+    def _seeding(self, numbered: Iterable[tuple[int, Any]]) -> Generator[Any, None, None]:
         outer = self._drawing
         try:
-            for nth, each in enumerate(super().__iter__()):
-                self._taken.add(nth)
+            for nth, each in numbered:
                 self._draw_for(nth if nth < len(self._seeds) else outer)
                 yield each
         finally:
@@ -75,21 +87,15 @@ class DealtMicrobatches(Microbatches):
             else:
                 seed_everything(self._seeds[nth])
 
-    def __getitem__(self, key: Any) -> Any:
-        places = range(len(self))[key]
-        self._taken.update(places if isinstance(places, range) else [places])
-        return super().__getitem__(key)
-
     def end_pass(self) -> None:
-        """Refuses a body that has counted to its usual number."""
-        count, self._seeds = len(self._seeds), []
-        if self._own < count == len(self) and self._taken == set(range(self._own)):
-            Check.BATCH_SIZE.refuse(
-                f"the step function was given {count} micro-batches, but has taken only the first "
-                f"{self._own}, so the samples of an absent group would be lost",
-                f"loop over the whole list, {OR_CONSTANT}",
-                halts_run=True,
-            )
+        self._seeds = []
+
+
+def by_place(batch: list[Any]) -> Generator[tuple[Place, Any], None, None]:
+    """The first micro-batches of all batches, then the second ones. Of each, the own is last."""
+    if isinstance(batch, DealtMicrobatches):
+        return batch.by_place()
+    return ((Place(nth, is_own=True), each) for nth, each in enumerate(batch))
 
 
 def _pause_generators() -> Callable[[], None]:

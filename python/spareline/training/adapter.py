@@ -46,6 +46,10 @@ class Adapter:
         """
         self._loop.checks.watch_hooks(owners, names, ignored)
 
+    def divides_by_microbatches(self) -> None:
+        """Says that the trainer's `divide_by` corrects no count of tokens that a script reduces."""
+        self._loop.checks.warmup.may_count_tokens = False
+
     def on_every_host(self, changed: list[str]) -> AbstractContextManager[None]:
         """For hooks that the trainer also runs on a host that has missed their step.
 

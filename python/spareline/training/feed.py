@@ -129,6 +129,13 @@ class Feed:
         batch = self.source.warmup_batch(self.warmup_id) if kept is None else deep_copy(kept)
         return Pass(batch, self.warmup_id)
 
+    def deal_warmup_batch(self, copies: int) -> DealtMicrobatches:
+        batches = [self.warmup_pass().batch for _ in range(copies)]
+        self._dealt = DealtMicrobatches()
+        for batch in batches:
+            self._dealt.add(batch, self.warmup_id, range(len(batch)))
+        return self._dealt
+
     def pass_for(self, task: Task.Compute) -> Pass | None:
         """`None` if it was called off, or if loading has failed and no other rank waits for it."""
         if self._link.host.cancelled():

@@ -51,7 +51,7 @@ class Stage(Enum):
 
     #: The script has not begun its loop.
     NEW = auto()
-    #: The host has not joined. It runs its first pass, and those that the checks ask for.
+    #: The host has not taken a slot. It runs its first pass, and those that the checks ask for.
     WARM_UP = auto()
     #: It answers tasks, until one needs the loop.
     IDLE = auto()
@@ -169,7 +169,8 @@ class Loop:
                 if (this := self._warmup.next_pass()) is not None:
                     return this
                 self._end_stage()
-                self._join(connect)
+                if self.link.connection is None:
+                    self._join(connect)
             case Stage.MEET:
                 self._end_meeting()
             case Stage.TAKE_OVER:
@@ -185,6 +186,8 @@ class Loop:
                 return self._compute(task)
             case Task.Apply():
                 return self._deliver_commit(task)
+            case Task.Prepare():
+                self._resume_warmup(task)
             case Task.Rendezvous():
                 return self._meet(task)
             case Task.Repeat():
@@ -353,6 +356,8 @@ class Loop:
             return self._is_for_body(task) and task.step == self._raised_in
         if isinstance(task, Task.Rendezvous):
             return self._meeting is not None and bool(task.members.peers)
+        if isinstance(task, Task.Prepare):
+            return self._warmup.has_passes_for(task)
         return isinstance(task, Task.Compute | Task.Repeat | Task.End)
 
     def _apply(self, task: Task.Apply) -> Done:
@@ -423,6 +428,13 @@ class Loop:
         # A spare's workers keep an edit that is taken back before it gets a slot.
         self._feed.later_loads.refuse_edits()
         launcher.report("warm")
+
+    def _resume_warmup(self, slot: Task.Prepare) -> None:
+        self._stage, self._waiting = Stage.WARM_UP, slot
+        # The task's own deadline leaves no time for passes.
+        self._held.enter_context(self.link.reporting("user_code"))
+        self._held.enter_context(self._warmup)
+        self._warmup.resume_for(slot)
 
     def _deliver_commit(self, task: Task.Apply) -> Pass | None:
         self._stage, self._waiting, self._raised_in = Stage.DELIVER_COMMIT, task, None

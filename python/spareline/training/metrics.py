@@ -119,7 +119,7 @@ class MetricsFormat:
         if sum_over_ranks is None and not self.floats:
             return metrics.loss, None
         loss = self._tensor(0 if metrics.loss is None else metrics.loss).mean()
-        divisor = self._tensor(0 if metrics.divide_by is None else metrics.divide_by).sum()
+        divisor = self.own_divisor(metrics)
         given = [self._tensor(each is not None) for each in (metrics.loss, metrics.divide_by)]
         own = {name: self._tensor(metrics.stats[name]) for name in sorted(metrics.stats)}
         stats = [
@@ -136,6 +136,9 @@ class MetricsFormat:
         floats = [divisor[None], *(_digits(x) if each.is_integer else x for each, x in pieces)]
         group_loss = loss if metrics.loss is not None or sum_over_ranks is not None else None
         return group_loss, torch.cat(floats).float() if self.floats else None
+
+    def own_divisor(self, metrics: Metrics) -> Tensor:
+        return self._tensor(0 if metrics.divide_by is None else metrics.divide_by).sum()
 
     def read_divisor(self, floats: Tensor, groups: int) -> float:
         """Waits for what `pack` has given, and refuses an integer that would be rounded."""

@@ -10,6 +10,7 @@ from typing import Any
 
 from torch import Tensor
 
+from spareline._native import Task
 from spareline.checks.requests import Batch, Passes, PassRequest
 from spareline.checks.warmup import WarmupChecks
 from spareline.data.batch import BatchId
@@ -45,6 +46,7 @@ class WarmUp:
         self._errors: list[BaseException] = []
         self._probes: Passes[None] | None = None
         self._first = self._first_passes()
+        self._has_probed_balance = False
 
     def __enter__(self) -> None:
         pass
@@ -64,19 +66,25 @@ class WarmUp:
         self._position.step = 1
         sharding = self._trainer.sharding
         if self._probes is None:
-            has_divisor = self._findings["metrics"]["has_divisor"]
-            self._probes = self._checks.probes(
-                self._feed.source, self._feed.warmup_id, sharding, has_divisor=has_divisor
-            )
+            self._probes = self._all_probes(has_divisor=self._findings["metrics"]["has_divisor"])
         if (request := next(self._probes, None)) is not None:
             return self._requested(request)
         if sharding is not None:
             sharding.complete_setup(self._findings)
         return None
 
+    def has_passes_for(self, slot: Task.Prepare) -> bool:
+        """Unless the model is sharded, only its slot tells a host that the run is balanced."""
+        return slot.is_balanced and self._trainer.sharding is None and not self._has_probed_balance
+
+    def resume_for(self, slot: Task.Prepare) -> None:
+        """`next_pass` then gives those passes."""
+        self._probes, self._has_probed_balance = self._probes_for_balance(slot), True
+
     def end_pass(self, metrics: Metrics) -> None:
         """The body has called `run.step`."""
         if self._findings is not None:
+            self._checks.note_divisor(float(self._trainer.floats.metrics.own_divisor(metrics)))
             return self._trainer.drop_gradient()
         if self._trainer.sharding is not None:
             self._feed.source.check_ranks(self._trainer.sharding.group.gather)
@@ -119,6 +127,16 @@ class WarmUp:
         feed.keep_for_warmups(batch := feed.source.warmup_batch(feed.warmup_id))
         yield Pass(batch, feed.warmup_id)
 
+    def _all_probes(self, *, has_divisor: bool) -> Passes[None]:
+        source, first, sharding = self._feed.source, self._feed.warmup_id, self._trainer.sharding
+        yield from self._checks.probes(source, first, sharding, has_divisor=has_divisor)
+        if sharding is not None and sharding.group.slot.is_balanced:
+            yield from self._probes_for_balance(sharding.group.slot)
+
+    def _probes_for_balance(self, slot: Task.Prepare) -> Passes[None]:
+        self._feed.take_slot(slot)
+        yield from self._checks.probes_for_balance(self._trainer.sharding)
+
     def _requested(self, request: PassRequest) -> Pass:
         source, batch_id = self._feed.source, self._feed.warmup_id
         if isinstance(request.batch, BatchId):
@@ -126,6 +144,8 @@ class WarmUp:
             batch = source.warmup_batch(batch_id)
         elif request.batch is Batch.OTHER:
             batch = source.warmup_batch(batch_id.following())
+        elif request.batch in (Batch.DEALT_ONCE, Batch.DEALT_TWICE):
+            batch = self._feed.deal_warmup_batch(2 if request.batch is Batch.DEALT_TWICE else 1)
         else:
             batch = self._feed.warmup_pass().batch
         return Pass(batch, batch_id, seed=request.seed)
