@@ -21,6 +21,7 @@ parser.add_argument("--buffers", action="store_true", help="they depend on fault
 parser.add_argument("--device", default="cpu")
 parser.add_argument("--bad", type=int, help="the sample that gives NaNs")
 parser.add_argument("--fatal", type=int, help="the sample that ends its process")
+parser.add_argument("--divide-by", type=int, help="in place of the number of samples")
 args = parser.parse_args()
 
 SAMPLES, ROWS, RAMP = 99_991, 2, {0: 3, 6: 4}
@@ -76,7 +77,8 @@ def train_step(batch: list[Tensor]) -> None:
         part.backward()
         loss += part.item()
     time.sleep(0.3 if (args.out / "slowly").exists() else 0.03)
-    commit = run.step(loss, divide_by=len(indices), stats={"indices": indices.square().sum()})
+    stats = {"indices": indices.square().sum()}
+    commit = run.step(loss, divide_by=args.divide_by or len(indices), stats=stats)
     if commit and run.is_main:
         figures = [commit.step, commit.loss, commit.samples, int(commit.stats["indices"])]
         with open(args.out / "commits.jsonl", "a") as file:

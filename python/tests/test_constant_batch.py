@@ -41,8 +41,8 @@ def test_faults_do_not_change_the_weights_on_gpus(cluster: Cluster, mode: str):
 
 
 @pytest.fixture
-def train(monkeypatch, tmp_path):
-    """Trains as the first of two groups that share out the batches of a third."""
+def balanced_stub(monkeypatch, tmp_path) -> None:
+    """Makes this the first of two groups that share out the batches of a third."""
     use_stub(monkeypatch, tmp_path)
     next_task = stub_host._Host.next_task
 
@@ -57,6 +57,9 @@ def train(monkeypatch, tmp_path):
 
     monkeypatch.setattr(stub_host._Host, "next_task", in_a_balanced_run)
 
+
+@pytest.fixture
+def train(balanced_stub):
     def train(source, take=iter, divide_by=len, more=lambda _: []) -> list[list[int]]:
         model, seen = torch.nn.Linear(1, 1), []
         run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.01))
@@ -81,6 +84,14 @@ def read(shard: spareline.StreamShard) -> range:
     return range(100 * shard.index, 100 * shard.index + 99)
 
 
+def with_noise(sample: int) -> float:
+    return sample + random.gauss(0, 100)
+
+
+def test_noise_inside_a_loop_over_the_micro_batches_is_accepted(train):
+    assert list(map(len, train(load, take=lambda batch: map(with_noise, batch)))) == [6, 6]
+
+
 def test_a_pass_gets_its_own_micro_batches_and_its_share_of_the_absent_ones(train):
     assert train(load) == [[0, 1, 2, 3, 8, 9], [12, 13, 14, 15, 20, 21]]
 
@@ -95,13 +106,51 @@ def test_micro_batches_that_belong_together_stay_with_one_group(train):
     [
         (lambda it: list(load(it)), {}, "sees no micro-batches"),
         (load, {"divide_by": lambda _: None}, "gets no divide_by"),
-        (load, {"take": lambda batch: batch[:4]}, "has taken only the first 4"),
+        (load, {"divide_by": lambda _: 4}, "divide_by went from 4 to 4"),
+        (load, {"take": lambda batch: batch[:4]}, "gradient did not double"),
+        (load, {"take": lambda batch: [*batch][:4]}, "gradient did not double"),
+        (load, {"take": lambda batch: [it / len(batch) for it in batch]}, "gradient did not"),
+        (load, {"take": lambda batch: map(with_noise, batch[:])}, "gradient did not double"),
+        (load, {"take": lambda batch: np.reshape(batch, 4).tolist()}, "raised an exception: Value"),
         (load, {"more": lambda batch_id: batch_id.indices(2, 50)}, "chooses samples itself"),
     ],
 )
 def test_a_script_that_cannot_share_its_batches_is_refused(train, source, options, cause: str):
     with pytest.raises(spareline.BadInputError, match=f'(?s){cause}.*global_batch = "constant"'):
         train(source, **options)
+
+
+@pytest.mark.filterwarnings("ignore:::lightning")
+def test_lightning_weighs_and_numbers_the_absent_groups_micro_batches(balanced_stub, monkeypatch):
+    import lightning.pytorch as pl
+
+    from spareline.integrations.lightning import SparelineStrategy
+
+    class Line(pl.LightningModule):
+        def __init__(self) -> None:
+            super().__init__()
+            self.weight = torch.nn.Parameter(torch.zeros(()))
+
+        def training_step(self, batch, batch_idx):
+            self.log(f"sample{batch_idx}", batch.sum().float(), sync_dist=True)
+            return self.weight * (batch.sum() + 600 * batch_idx)
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 1)
+
+    monkeypatch.setenv("SPARELINE_GROUPS", "3")
+    monkeypatch.setattr(pl.utilities.rank_zero_only, "rank", 0)
+    trainer = pl.Trainer(
+        strategy=SparelineStrategy(),
+        accelerator="cpu",
+        accumulate_grad_batches=4,
+        use_distributed_sampler=False,
+        max_steps=1,
+        default_root_dir=os.environ["SPARELINE_DIR"],
+    )
+    trainer.fit(model := Line(), DataLoader(range(96)))
+    assert -model.weight.item() == pytest.approx(np.mean([0, 601, 1202, 1803, 8, 609]))
+    assert [trainer.callback_metrics[it] for it in ("sample0", "sample1")] == [4, 5]
 
 
 def draw() -> tuple[float, ...]:

@@ -42,9 +42,10 @@ def test_an_absent_groups_bad_batch_is_the_only_one_skipped(cluster: Cluster, mo
     assert list(cluster.skipped()) == [(2, 150)]
 
 
-def kill_a_trainer(cluster: Cluster, mode: str, script: str) -> None:
+def kill_a_trainer(cluster: Cluster, mode: str, script: str, *more: str) -> None:
     (cluster.out / "died").touch()
-    cluster.launch(f"--groups 3 --coordinators 1 --set global_batch={mode}", script, cluster.out)
+    options = f"--groups 3 --coordinators 1 --set global_batch={mode}"
+    cluster.launch(options, script, cluster.out, *more)
     cluster.train(3)
     cluster.send(SIGKILL, cluster.holder(0))
     cluster.train(2)
@@ -60,14 +61,20 @@ def test_the_hugging_face_trainer_trains_as_without_faults(cluster: Cluster, mod
     test_huggingface.check_against(test_huggingface.follow(cluster, groups=3), cluster)
 
 
-def test_lightning_trains_as_without_faults(cluster: Cluster):
-    kill_a_trainer(cluster, "constant", test_lightning.script.__file__)
+@MODES
+def test_lightning_trains_as_without_faults(cluster: Cluster, mode: str):
+    kill_a_trainer(cluster, mode, test_lightning.script.__file__)
     test_lightning.check(cluster, [EMAWeightAveraging(decay=0.9)], groups=3)
 
 
-def test_lightning_cannot_share_its_micro_batches_and_says_so(cluster: Cluster):
-    options = "--coordinators 1 --set global_batch=balanced"
-    cluster.launch(options, test_lightning.script.__file__, cluster.out)
+def test_lightning_with_a_sharded_model_can_be_balanced(cluster: Cluster):
+    kill_a_trainer(cluster, "balanced --hosts-per-group 2", test_lightning.script.__file__, "yes")
+    test_lightning.check(cluster, [], groups=3, ranks=2)
+
+
+@pytest.mark.parametrize("script", ["function", "stream --fsdp"])
+def test_a_fixed_divisor_is_refused_before_the_first_step(cluster: Cluster, script: str):
+    Twins(cluster, "balanced", f"{script} --divide-by=6").launch()
     cluster.finish(1)
-    assert 'or start the run with global_batch = "constant"' in cluster.output()
+    assert "count divide_by from the list" in cluster.output()
     assert not cluster.commits()

@@ -46,6 +46,10 @@ class HeldLogs:
         self._device = trainer.strategy.root_device
         self._held: list[_Call] = []
         self._of_pass: list[_Call] = []
+        #: The synced values of absent groups' micro-batches, with the position of each in the room.
+        self._borrowed: list[tuple[int, Tensor]] = []
+        #: How many batches have their first micro-batch in this pass.
+        self._batches = 1
         self._is_holding = True
         self._ignores_epochs_end = False
 
@@ -60,7 +64,16 @@ class HeldLogs:
             self._pass_on(call)
 
     def discard(self) -> None:
-        self._held = []
+        self._held, self._borrowed, self._batches = [], [], 1
+
+    @contextmanager
+    def borrowing(self, *, is_first: bool) -> Iterator[None]:
+        """For an absent group's micro-batch, whose synced values count with the next own one's."""
+        own, self._held = self._held, []
+        yield
+        values = (call.value for call in self._held if call.is_synced)
+        self._borrowed += enumerate(values, sum(call.is_synced for call in own))
+        self._held, self._batches = own, self._batches + is_first
 
     def has_logged(self, metric: str) -> bool:
         """Whether the latest pass has a value for it."""
@@ -81,10 +94,11 @@ class HeldLogs:
             values[: len(synced)] = torch.stack(synced)
         # A NaN would count as a fault, so it is left out, and the count shows that.
         finite = values.isfinite()
-        return {
-            "logged": torch.stack([values.where(finite, 0), finite.float()]),
-            "batches": torch.ones((), device=self._device),
-        }
+        logged = torch.stack([values.where(finite, 0), finite.float()])
+        for position, value in self._borrowed:
+            pair = torch.stack([value.float().nan_to_num(0, 0, 0), value.isfinite().float()])
+            logged[:, position : position + 1] += pair.to(self._device)[:, None]
+        return {"logged": logged, "batches": logged.new_full((), self._batches)}
 
     @contextmanager
     def releasing(self, stats: Any) -> Iterator[None]:

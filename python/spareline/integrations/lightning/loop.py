@@ -9,7 +9,7 @@ import math
 import os
 import shutil
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from functools import partial
 from operator import attrgetter
 from pathlib import Path
@@ -24,6 +24,7 @@ from torch import Tensor
 from torchmetrics import Metric
 
 from spareline import Commit, Run
+from spareline.data.microbatches import Place, by_place
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.branch import note_rewind
@@ -113,6 +114,8 @@ class Loop:
         #: Part of the run's state, because the optimizer's hook is not told the step.
         self._progress = Counters(step=0)
         self._losses: list[Tensor] = []
+        #: Those of the pass in progress. A balanced run adds some of the absent groups'.
+        self._microbatches = data.accumulation
         #: Holds the contexts that last from a commit to the end of its step.
         self._after_commit = ExitStack()
         self._steps_observed = 0
@@ -167,6 +170,7 @@ class Loop:
             on_step=self._commit,
             partial_updates=not clips_itself and not any(map(_has_commit_hook, owners)),
         )
+        self.run.adapter.divides_by_microbatches()
         self._checks = HookChecks(self.run, self._module, self._observers)
         self._checks.watch_variables([trainer.datamodule, *trainer.callbacks], _IN_A_PASS)
         settings: dict[str, Callable[[], object]] = {
@@ -394,10 +398,12 @@ class Loop:
     def hand_in_gradient(self) -> None:
         """Takes the place of the optimizer's step."""
         self._inputs.check()
-        if len(self._losses) != self._data.accumulation:
+        if len(self._losses) != self._microbatches:
             raise _skipped_batch()
+        # Lightning has divided each loss by the usual number.
+        loss, share = torch.stack(self._losses).sum(), self._microbatches / self._data.accumulation
         with self._inputs.loading():
-            commit = self.run.step(torch.stack(self._losses).sum(), stats=self._logs.end_pass())
+            commit = self.run.step(loss, divide_by=share, stats=self._logs.end_pass())
         if commit is None or not self.records.catch_up(commit.log_step):
             raise _NothingToObserve
         self._position.before_update(commit.step)
@@ -438,13 +444,12 @@ class Loop:
             # A host that has just joined must not take the previous step for one to save.
             callback._last_global_step_saved = step - 1
         self._checks.accept_changes()
-        self._losses = []
-        fetcher = _MicroBatches(batches, ends_epoch=self._position.ends_epoch(step))
+        self._losses, self._microbatches = [], len(batches)
         try:
-            with self._after_commit, self.records.observing():
-                for _ in batches:
-                    self._fit.epoch_loop.advance(fetcher)
-                self._observe(step, fetcher)
+            with self._after_commit, self.records.observing(), closing(by_place(batches)) as placed:
+                for place, batch in placed:
+                    self._train_on(batch, step, place)
+                self._observe(step, _MicroBatches([], ends_epoch=self._position.ends_epoch(step)))
         except _NothingToObserve:
             pass
         except StopIteration:
@@ -454,6 +459,20 @@ class Loop:
         if not run.is_main_group:
             trainer.should_stop = False
         self.stop_if_asked()
+
+    def _train_on(self, batch: Any, step: int, place: Place) -> None:
+        """An absent group's micro-batch gets the `batch_idx` that it would have had there."""
+        loop = self._fit.epoch_loop
+        ends_epoch = self._position.ends_epoch(step) and place.nth == self._data.accumulation - 1
+        self._position.before_batch(step, place.nth)
+        with ExitStack() as changes:
+            if self._losses:
+                optimization = loop.automatic_optimization
+                changes.enter_context(replaced(optimization, "_make_zero_grad_fn", lambda *_: None))
+            if not place.is_own:
+                changes.enter_context(replaced(loop, "_should_accumulate", lambda: True))
+                changes.enter_context(self._logs.borrowing(is_first=place.nth == 0))
+            loop.advance(_MicroBatches([batch], ends_epoch=ends_epoch))
 
     def stop_if_asked(self) -> None:
         if self.run.is_main_group and self._is_stopping():

@@ -28,10 +28,15 @@ class Position:
         epoch, within = divmod(step - 1, self.steps_per_epoch)
         batches = self._loop.batch_progress
         _set(self._fit.epoch_progress, epoch, epoch, begun=1)
-        _set(batches, (step - 1) * self._accumulation, within * self._accumulation)
+        self.before_batch(step, 0)
         _set(self._optimizer_steps, step - 1, within)
         batches.is_last_batch = False
         self._loop._batches_that_stepped = step - 1
+
+    def before_batch(self, step: int, nth: int) -> None:
+        """Between two micro-batches of a step."""
+        total, within = step - 1, (step - 1) % self.steps_per_epoch
+        _set(self._loop.batch_progress, *(it * self._accumulation + nth for it in (total, within)))
 
     def before_update(self, step: int) -> None:
         """The step's last micro-batch has its gradient, and the optimizer is about to step."""
