@@ -49,6 +49,18 @@ With SIGTERM to every process, a replay from stored sums is finished and saved. 
 A leader that is killed just after the signals costs nothing. But [a host that alone outlives the signals](bugs/a-lone-host-with-a-signal-saves-nothing.md) saves nothing.
 Relays were not tried.
 
+## Two races in `spareline run`
+
+Each failed CI once. Its coordinators went between its last status and its request for the log, so it left no `steps.jsonl`. And it judged a signal by a status from before training had resumed, so it left without a save.
+
+| Fix | Outcome |
+|---|---|
+| Also write the steps as soon as the run is seen stopped | A launcher that is 2 s late still finds nobody, and neither does its `stop`. |
+| Poll once more before Ctrl-C ends a run unsaved | A poll gives up after 0.5 s, and SIGTERM had the same race. |
+| **Wait up to a minute for a leader, and restart coordinators meanwhile** | Chosen. After 2 s it says so, and Ctrl-C ends the wait. |
+
+With the first two, the tests in `crates/cli/tests/by_hand/run_signals.rs` failed five times of five. They order the events with SIGSTOP and a full pipe.
+
 ## Tests
 
 `crates/cli/tests/by_hand/preemption.rs`, `python/tests/test_preemption.py`, and the cancelled jobs in `deploy/tests`, on a real Slurm and with stand-ins.

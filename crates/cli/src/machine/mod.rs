@@ -152,6 +152,18 @@ impl Machine {
         exits
     }
 
+    /// Acts on the coordinators' exits only. Unlike a host's, those need no new status to explain them.
+    pub fn follow_coordinators(&mut self, status: &Status) -> anyhow::Result<()> {
+        for index in 0..self.nodes.len() {
+            if !self.nodes[index].is_host()
+                && let Some(exit) = self.nodes[index].reap()
+            {
+                self.on_exit(index, exit, status)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Restarts a node whose process has ended, or fails if that is of no use.
     fn on_exit(&mut self, index: usize, exit: ExitStatus, status: &Status) -> anyhow::Result<()> {
         let node = &mut self.nodes[index];

@@ -16,4 +16,5 @@ mod operating;
 mod plan;
 mod preemption;
 mod recovery;
+mod run_signals;
 mod upgrade;

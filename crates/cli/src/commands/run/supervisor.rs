@@ -35,6 +35,8 @@ use crate::{
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+/// A longer wait for a leader is announced, and Ctrl-C ends it.
+const QUIET_WAIT: Duration = Duration::from_secs(2);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const INIT_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -131,21 +133,53 @@ impl<'a> Supervisor<'a> {
             );
             self.without_hosts(change).await??;
         }
-        let outcome = self.supervise().await;
+        let mut signals = StopSignals::listen()?;
+        let outcome = self.supervise(&mut signals).await;
         if self.status.has_no_log {
             return outcome;
         }
-        self.write_steps().await?;
+        self.write_steps(&mut signals).await?;
         self.end_coordinators().await;
         outcome
     }
 
-    async fn write_steps(&self) -> anyhow::Result<()> {
-        match self.client.log().await {
-            Ok(log) => self.folder.write_steps(&log)?,
+    async fn write_steps(&mut self, signals: &mut StopSignals) -> anyhow::Result<()> {
+        let log = if self.is_status_fresh {
+            self.ask_leader(signals, async |it| it.log().await).await
+        } else {
+            // There has been no leader, so this is only a last try.
+            self.client.log().await.map(Some).map_err(Into::into)
+        };
+        match log {
+            Ok(Some(log)) => self.folder.write_steps(&log)?,
+            Ok(None) => {}
             Err(error) => tracing::debug!(%error, "steps.jsonl is not written"),
         }
         Ok(())
+    }
+
+    /// Waits for a leader's answer, and starts the coordinators again that end meanwhile: after a
+    /// SIGTERM of their own, they go whether or not this launcher is done. Returns `None` after Ctrl-C.
+    async fn ask_leader<T>(
+        &mut self,
+        signals: &mut StopSignals,
+        request: impl AsyncFnOnce(Client) -> Result<T, Error>,
+    ) -> anyhow::Result<Option<T>> {
+        let mut answer = std::pin::pin!(request(self.client.clone().with_timeout(SILENCE_MAX)));
+        let (asked_at, mut is_late) = (Instant::now(), false);
+        self.is_status_fresh = false;
+        loop {
+            self.start_due(|node| !node.is_host())?;
+            tokio::select! {
+                answer = &mut answer => return Ok(Some(answer?)),
+                StopSignal::Interrupt = signals.next(), if is_late => return Ok(None),
+                () = tokio::time::sleep(TICK) => self.machine.follow_coordinators(&self.status)?,
+            }
+            if !is_late && asked_at.elapsed() > QUIET_WAIT {
+                eprintln!("waiting for the coordinators; Ctrl-C gives up");
+                is_late = true;
+            }
+        }
     }
 
     /// A coordinator that is killed leaves nothing from which a later release could go on.
@@ -181,8 +215,7 @@ impl<'a> Supervisor<'a> {
         }
     }
 
-    async fn supervise(&mut self) -> anyhow::Result<Exit> {
-        let mut signals = StopSignals::listen()?;
+    async fn supervise(&mut self, signals: &mut StopSignals) -> anyhow::Result<Exit> {
         let (mut stop, mut heard_at) = (Stop::NotAsked, Instant::now());
         let mut deadline = StopDeadline::default();
         while !(self.machine.is_done() && self.is_status_fresh) {
@@ -191,13 +224,7 @@ impl<'a> Supervisor<'a> {
                 () = tokio::time::sleep(TICK) => None,
                 signal = signals.next() => Some(signal),
             };
-            // Training may have begun since the last poll, and must then be saved.
-            if (stop, signal) == (Stop::NotAsked, Some(StopSignal::Interrupt))
-                && !self.is_training()
-            {
-                self.poll().await?;
-            }
-            match self.advance_stop(stop, signal).await? {
+            match self.advance_stop(stop, signal, signals).await? {
                 Some(next) => stop = next,
                 None => return Ok(Exit::Interrupted),
             }
@@ -251,26 +278,29 @@ impl<'a> Supervisor<'a> {
     }
 
     /// Stops the run cleanly after a signal. Returns `None` once nothing is to be gained by waiting.
-    ///
-    /// After Ctrl-C somebody is waiting, so only a run that is training is saved. A scheduler may give
-    /// the next job other machines, so after SIGTERM any step of this job is.
     async fn advance_stop(
-        &self,
+        &mut self,
         stop: Stop,
         signal: Option<StopSignal>,
+        signals: &mut StopSignals,
     ) -> anyhow::Result<Option<Stop>> {
-        let saves = self.is_training() || self.has_trained && signal == Some(StopSignal::Terminate);
+        // Training may have begun since the last answer, and must then be saved.
+        if stop == Stop::NotAsked && self.is_announced && signal.is_some_and(|it| !self.saves(it)) {
+            let request = async |it: Client| it.current_status(Detail::Hosts).await;
+            let Some(status) = self.ask_leader(signals, request).await? else { return Ok(None) };
+            self.observe(status);
+        }
         Ok(match (stop, signal) {
-            (Stop::NotAsked, Some(_)) if saves => {
+            (Stop::NotAsked, Some(signal)) if self.saves(signal) => {
                 eprintln!("finishing the step and saving; Ctrl-C again stops at once");
-                self.client.command(Command::Stop).await?;
-                Some(Stop::AfterThisStep)
+                let sent = self.ask_leader(signals, async |it| it.command(Command::Stop).await);
+                sent.await?.map(|()| Stop::AfterThisStep)
             }
             (Stop::NotAsked, Some(_)) | (_, Some(StopSignal::Interrupt)) => None,
             (Stop::AfterThisStep, _) if is_stuck(&self.status) => {
                 eprintln!("the step is stuck, so the run stops without it");
-                self.client.command(Command::StopNow).await?;
-                Some(Stop::WithoutThisStep)
+                let sent = self.ask_leader(signals, async |it| it.command(Command::StopNow).await);
+                sent.await?.map(|()| Stop::WithoutThisStep)
             }
             // The hosts may be hung.
             (Stop::WithoutThisStep, _) if self.status.state == State::Stopped => {
@@ -281,8 +311,11 @@ impl<'a> Supervisor<'a> {
         })
     }
 
-    fn is_training(&self) -> bool {
+    /// After Ctrl-C somebody is waiting, so only a run that is training is saved. A scheduler may give
+    /// the next job other machines, so after SIGTERM any step of this job is.
+    fn saves(&self, signal: StopSignal) -> bool {
         matches!(self.status.state, State::Training | State::Reduced)
+            || self.has_trained && signal == StopSignal::Terminate
     }
 
     fn start_due(&mut self, may_start: fn(&Node) -> bool) -> anyhow::Result<()> {
@@ -302,15 +335,7 @@ impl<'a> Supervisor<'a> {
         if let Ok(status) =
             self.client.clone().with_timeout(STATUS_TIMEOUT).status(Detail::Hosts).await
         {
-            self.is_status_fresh = status.current;
-            let has_just_stopped =
-                status.state == State::Stopped && self.status.state != State::Stopped;
             self.observe(status);
-            // Coordinators that have had a SIGTERM may go just as the last host has exited.
-            if has_just_stopped && self.is_status_fresh && self.has_trained {
-                // An error of the disk must not end the hosts. The write at the end reports it.
-                let _ = self.write_steps().await;
-            }
         }
         if self.status.has_no_log {
             return Err(Refusal::new(
@@ -378,6 +403,7 @@ impl<'a> Supervisor<'a> {
         for line in self.progress.lines(&self.status, &status, Instant::now()) {
             eprintln!("{line}");
         }
+        self.is_status_fresh = status.current;
         self.status = status;
     }
 

@@ -1,0 +1,169 @@
+//! How `spareline run` ends when its coordinators are silent, or go before it does.
+
+use std::{
+    fs::{self, File},
+    io::{Read, Write},
+    process::Child,
+};
+
+use rustix::{
+    fs::{CWD, Mode, OFlags, mkfifoat, open},
+    process::{Pid, Signal, kill_process},
+};
+use serde_json::Value;
+use spareline_coordinator::status::{State, Status};
+use tempfile::TempDir;
+
+use crate::command::{eventually, spareline};
+
+/// One coordinator and two simulated hosts.
+struct Job {
+    dir: TempDir,
+    launcher: Child,
+    /// The launcher's stderr, which the test can also fill.
+    pipe: File,
+    printed: Vec<u8>,
+}
+
+impl Job {
+    fn training() -> Self {
+        let dir = TempDir::new().unwrap();
+        let path = dir.path().join("stderr");
+        mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
+        let pipe = open(&path, OFlags::RDWR | OFlags::NONBLOCK, Mode::empty()).unwrap().into();
+        // No host is evicted for silence, however loaded the machine is.
+        let line = "run --dir run --coordinators 1 --checkpoint-every 0 \
+                    --set timeouts.heartbeat_max_s=60 --set timeouts.heartbeat_min_s=60 \
+                    --set timeouts.blocking_min_s=60 --python /bin/sh host.sh";
+        let host = r#"exec "$1" host --parameters 1000 --compute-ms 30 \
+                      --dir "$SPARELINE_DIR/$SPARELINE_NAME""#;
+        fs::write(dir.path().join("host.sh"), host).unwrap();
+        let launcher = spareline(dir.path(), line)
+            .arg(env!("CARGO_BIN_EXE_spareline"))
+            .stderr(File::options().write(true).open(path).unwrap())
+            .spawn()
+            .unwrap();
+        let job = Self { dir, launcher, pipe, printed: Vec::new() };
+        job.until("it trains", |it| it.state == State::Training && it.step.0 > 3);
+        job
+    }
+
+    /// Also returns the step after which the run is held. The launcher has seen that.
+    fn held() -> (Self, u64) {
+        let mut job = Self::training();
+        job.run("hold --wait");
+        job.until_printed("holds the run");
+        let step = job.until("it is held", |it| it.state == State::Held).step.0;
+        (job, step)
+    }
+
+    fn run(&self, line: &str) -> Vec<u8> {
+        let mut command = spareline(self.dir.path(), line);
+        command.env("SPARELINE_CONFIG", "run/run.toml");
+        eventually(line, || command.output().ok().filter(|it| it.status.success())).stdout
+    }
+
+    fn until(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+        let mut command = spareline(self.dir.path(), "status --json --config run/run.toml");
+        eventually(what, || {
+            serde_json::from_slice(&command.output().unwrap().stdout).ok().filter(&holds)
+        })
+    }
+
+    fn printed(&mut self) -> String {
+        _ = self.pipe.read_to_end(&mut self.printed);
+        String::from_utf8_lossy(&self.printed).replace('\0', "")
+    }
+
+    fn until_printed(&mut self, words: &str) {
+        eventually(words, || {
+            assert_eq!(self.launcher.try_wait().unwrap(), None, "it has not printed: {words}");
+            self.printed().contains(words).then_some(())
+        });
+    }
+
+    fn launcher(&self) -> Pid {
+        Pid::from_child(&self.launcher)
+    }
+
+    fn node(&self, name: &str) -> Pid {
+        let json = fs::read(self.dir.path().join("run/nodes.json")).unwrap();
+        let nodes: Vec<Value> = serde_json::from_slice(&json).unwrap();
+        let pid = nodes.iter().find(|it| it["name"] == name).unwrap()["pid"].as_i64();
+        Pid::from_raw(pid.unwrap() as i32).unwrap()
+    }
+
+    /// Checks the exit code, and that the store has the last step in `steps.jsonl`. Returns that step.
+    fn ends_saved(&mut self, code: i32) -> u64 {
+        let exit = eventually("the launcher ends", || {
+            self.printed();
+            self.launcher.try_wait().unwrap()
+        });
+        assert_eq!(exit.code(), Some(code));
+        let read = |name| fs::read_to_string(self.dir.path().join(name)).expect(name);
+        let step = read("run/steps.jsonl").lines().count() as u64;
+        let history = read("run/history/c0.jsonl");
+        let events = history.lines().filter_map(|it| serde_json::from_str::<Value>(it).ok());
+        let commits = events.filter(|it| it["event"] == "committed");
+        assert_eq!(commits.filter_map(|it| it["step"].as_u64()).max(), Some(step));
+        let mut runs = fs::read_dir(self.dir.path().join("run/store")).unwrap();
+        let manifest = format!("step-{step:012}/manifest.json");
+        assert!(runs.any(|it| it.unwrap().path().join(&manifest).exists()), "no {manifest}");
+        step
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        let _ = self.launcher.kill();
+        let _ = self.launcher.wait();
+        if std::thread::panicking() {
+            self.dir.disable_cleanup(true);
+            eprintln!("{}the run is in {}", self.printed(), self.dir.path().display());
+        }
+    }
+}
+
+/// The state is `T` for a stopped process, and `Z` for one that has ended but is not collected.
+fn until_in_state(pid: Pid, state: char) {
+    eventually(&format!("{pid} is in the state {state}"), || {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat"));
+        stat.map_or(true, |it| it.contains(&format!(") {state} "))).then_some(())
+    });
+}
+
+fn freeze(pid: Pid) {
+    kill_process(pid, Signal::STOP).unwrap();
+    until_in_state(pid, 'T');
+}
+
+#[test]
+fn ctrl_c_saves_a_run_that_has_trained_on_since_the_launcher_last_heard_of_it() {
+    let (mut job, held_at) = Job::held();
+    freeze(job.launcher());
+    job.run("resume");
+    job.until("it has trained on", |it| it.step.0 > held_at);
+    freeze(job.node("c0"));
+    kill_process(job.launcher(), Signal::INT).unwrap();
+    kill_process(job.launcher(), Signal::CONT).unwrap();
+    job.until_printed("waiting for the coordinators");
+    kill_process(job.node("c0"), Signal::CONT).unwrap();
+    assert!(job.ends_saved(130) > held_at);
+}
+
+#[test]
+fn the_steps_are_written_although_the_coordinators_go_right_after_their_last_status() {
+    let (mut job, held_at) = Job::held();
+    let [coordinator, hosts @ ..] = ["c0", "h0", "h1"].map(|name| job.node(name));
+    freeze(job.launcher());
+    job.run("stop --wait");
+    hosts.iter().for_each(|&host| until_in_state(host, 'Z'));
+
+    // The launcher collects the hosts, hears of the stop, and blocks as it prints that.
+    while job.pipe.write(b"\0").is_ok() {}
+    kill_process(job.launcher(), Signal::CONT).unwrap();
+    job.until("the coordinator has had its turn", |it| it.state == State::Stopped);
+    kill_process(coordinator, Signal::TERM).unwrap();
+    until_in_state(coordinator, 'Z');
+    assert_eq!(job.ends_saved(0), held_at);
+}
