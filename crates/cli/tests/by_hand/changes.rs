@@ -42,9 +42,10 @@ fn a_run_that_was_rewound_and_resized_equals_the_replay_of_its_log() {
     cluster.run("resize --groups 4 --wait");
     cluster.until_whole();
     cluster.run("resize --groups 2 --wait");
-    assert_eq!(cluster.until_whole().host_counts.spare, 2);
-    let leader = cluster.until_whole().leader.unwrap();
+    cluster.until("two hosts are spares", |it| it.current && it.host_counts.spare == 2);
+    cluster.until_whole();
     eventually("the metrics say so", || {
+        let leader = cluster.until("there is a leader", |status| status.current).leader?;
         let (_, metrics) = cluster.get(&leader, "/metrics")?;
         metrics.contains("spareline_resizes_total{run=\"test\"} 2").then_some(())
     });

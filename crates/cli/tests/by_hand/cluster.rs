@@ -16,6 +16,9 @@ use tempfile::TempDir;
 use crate::command::{eventually, spareline};
 
 pub const COORDINATORS: [&str; 3] = ["c0", "c1", "c2"];
+/// The timeouts that a healthy host can miss on a loaded machine.
+pub const DEADLINES: [&str; 5] =
+    ["heartbeat_max_s", "heartbeat_min_s", "blocking_min_s", "late_max_s", "late_min_s"];
 
 pub struct Cluster {
     /// A loopback address of its own, so that fixed ports cannot clash with other tests'.
@@ -51,11 +54,23 @@ impl Cluster {
 
     /// With the hosts h0 to h2.
     pub fn training() -> Self {
-        let mut cluster = Self::new();
-        cluster.start(&["c0", "c1", "c2", "h0", "h1", "h2"]);
-        cluster.run("init");
-        cluster.until_whole();
-        cluster
+        Self::new().begun()
+    }
+
+    /// The same, for a test in which a loaded machine must not cause an eviction.
+    pub fn training_without_deadlines() -> Self {
+        let cluster = Self::new();
+        let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+        let timeouts = DEADLINES.map(|key| format!("{key} = 60\n")).concat();
+        fs::write(cluster.path("run.toml"), format!("{config}[run.timeouts]\n{timeouts}")).unwrap();
+        cluster.begun()
+    }
+
+    fn begun(mut self) -> Self {
+        self.start(&["c0", "c1", "c2", "h0", "h1", "h2"]);
+        self.run("init");
+        self.until_whole();
+        self
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

@@ -71,7 +71,7 @@ fn a_folder_in_use_or_from_another_run_is_refused_and_unharmed() {
 
 #[test]
 fn on_sigterm_a_host_hands_over_and_no_step_lacks_its_group() {
-    let mut cluster = Cluster::training();
+    let mut cluster = Cluster::training_without_deadlines();
     cluster.start(&["h3"]);
     cluster.until("h3 is a spare", |status| status.host_counts.spare == 1);
     cluster.signal("h1", Signal::TERM);

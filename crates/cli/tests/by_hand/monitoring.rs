@@ -36,7 +36,7 @@ fn run_if_installed(command: &mut Command) -> Option<Output> {
 
 #[test]
 fn every_coordinator_s_page_tells_of_a_fault() {
-    let mut cluster = Cluster::training();
+    let mut cluster = Cluster::training_without_deadlines();
     cluster.kill(&["h1"]);
     let reduced = cluster.until("it is reduced", |status| status.state == State::Reduced);
     assert!(reduced.hint.unwrap().contains("start or repair hosts"));

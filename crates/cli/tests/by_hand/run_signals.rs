@@ -14,7 +14,10 @@ use serde_json::Value;
 use spareline_coordinator::status::{State, Status};
 use tempfile::TempDir;
 
-use crate::command::{eventually, spareline};
+use crate::{
+    cluster::DEADLINES,
+    command::{eventually, spareline},
+};
 
 /// One coordinator and two simulated hosts.
 struct Job {
@@ -31,14 +34,14 @@ impl Job {
         let path = dir.path().join("stderr");
         mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
         let pipe = open(&path, OFlags::RDWR | OFlags::NONBLOCK, Mode::empty()).unwrap().into();
-        // No host is evicted for silence, however loaded the machine is.
-        let line = "run --dir run --coordinators 1 --checkpoint-every 0 \
-                    --set timeouts.heartbeat_max_s=60 --set timeouts.heartbeat_min_s=60 \
-                    --set timeouts.blocking_min_s=60 --python /bin/sh host.sh";
+        let deadlines = DEADLINES.map(|key| format!("--set timeouts.{key}=60")).join(" ");
+        let line = format!(
+            "run --dir run --coordinators 1 --checkpoint-every 0 {deadlines} --python /bin/sh host.sh"
+        );
         let host = r#"exec "$1" host --parameters 1000 --compute-ms 30 \
                       --dir "$SPARELINE_DIR/$SPARELINE_NAME""#;
         fs::write(dir.path().join("host.sh"), host).unwrap();
-        let launcher = spareline(dir.path(), line)
+        let launcher = spareline(dir.path(), &line)
             .arg(env!("CARGO_BIN_EXE_spareline"))
             .stderr(File::options().write(true).open(path).unwrap())
             .spawn()
