@@ -18,12 +18,13 @@ impl Leader {
     pub(super) fn decide(&mut self, run_state: &RunState) -> Option<Entry> {
         let entry = self.most_urgent(run_state)?;
         let cx = &mut self.shared.context(run_state);
-        match &entry {
-            Entry::Commit { membership, .. }
-            | Entry::Reconfigure { membership, .. }
-            | Entry::Review { membership, .. } => {
-                cx.hosts.keep_votes(cx.now, run_state, &membership.moves);
-            }
+        if let Entry::Commit { membership, .. }
+        | Entry::Reconfigure { membership, .. }
+        | Entry::Review { membership, .. } = &entry
+        {
+            cx.hosts.keep_votes(cx.now, run_state, &membership.moves);
+        }
+        match entry {
             Entry::Review { .. } => faults::note_review(cx),
             // A stop ends like this only if it gives up its replay.
             Entry::End(Ending::Stopped(_)) => cx.storage.checkpoints.stop_without_a_look(),
