@@ -21,6 +21,7 @@ jobs:
         target:
           - test-seeds
           - test-model
+          - test-promises
           - test-mesh
           - test-ending
           - test-ports
@@ -31,6 +32,7 @@ jobs:
           - test-outside-pytorch
           - test-older-torch
           - test-torchtitan-full
+          - test-megatron-full
           - test-fixed-bugs
           - fuzz
           - advisories
