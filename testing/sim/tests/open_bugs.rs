@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{GroupId, Step};
-use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Shape, World};
+use spareline_protocol::{Command, CordonChange, GroupId, Step, StoredSumsMode};
+use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Shape, World};
 
 fn crash(node: Node, disk: Disk) -> Fault {
     Fault::Crash { node, disk, loses_power: true }
@@ -127,4 +127,98 @@ fn a_return_over_a_slow_link_costs_under_30_s() {
     world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), FOR_GOOD);
     assert!((0..20).all(|_| is_in_time(&mut world, secs(21))), "seeds-f2");
     assert_eq!(world.run_state().unwrap().participants().len(), 2);
+}
+
+/// Nobody checks a step that a replay computes again, so its difference is put down to the script.
+#[test]
+#[should_panic(expected = "faulty-replayer")]
+fn one_faulty_machine_does_not_halt_a_replay() {
+    let mut shape = Shape::plain(4, 1);
+    shape.spec.stored_sums = StoredSumsMode::Off;
+    let mut world = at_step(Shape { spares_per_domain: 0, ..shape }, 0, 5);
+    let faulty = holder(&world, "g1r0");
+    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Kept), secs(1)));
+    world.inflict(Fault::Scale(faulty, 1), FOR_GOOD);
+    world.expect_halt();
+    let goes_on = commits_within(&mut world, secs(120));
+    let ending = format!("{:?}", world.run_state().unwrap().ending());
+    assert!(!ending.contains("gave other gradients"), "faulty-replayer");
+    assert!(goes_on);
+}
+
+/// The log does not say since when the run has waited for the machines that have its sums.
+#[test]
+#[should_panic(expected = "wait-begins-anew")]
+fn a_new_leader_does_not_prolong_the_wait_before_a_rollback() {
+    for has_election in [false, true] {
+        let mut shape = Shape { determinism: Determinism::Never, ..without_spares(4, 1) };
+        (shape.spec.timeouts.boot_wait, shape.spec.timeouts.sum_holder) = (secs(100), secs(20));
+        let mut world = at_step(shape, 0, 5);
+        let lost = ["g1r0", "g2r0", "g3r0"].map(|slot| holder(&world, slot));
+        for node in world.host_nodes() {
+            let away = if lost.contains(&node) { FOR_GOOD } else { secs(1) };
+            world.inflict(crash(node, Disk::Kept), away);
+        }
+        assert!(!commits_within(&mut world, secs(90)));
+        if has_election {
+            world.inflict(crash(world.leader().unwrap(), Disk::Kept), secs(1));
+        }
+        let goes_on = commits_within(&mut world, secs(60));
+        assert!(goes_on || has_election);
+        assert!(goes_on, "wait-begins-anew");
+    }
+}
+
+/// Machines that fail one by one, and are each taken away, say nothing against the check.
+#[test]
+#[should_panic(expected = "gone-machines-count")]
+fn machines_that_are_gone_do_not_discredit_the_health_check() {
+    let mut world = at_step(Shape::plain(4, 1), 0, 5);
+    for slot in ["g0r0", "g1r0", "g2r0"] {
+        let node = holder(&world, slot);
+        let mut hosts = world.status().unwrap().hosts.into_iter();
+        let name = hosts.find(|it| it.name == world.name(node)).unwrap().machine;
+        world.command(Command::Cordon { name, change: CordonChange::CheckFailed("Xid 79".into()) });
+        train(&mut world, 10);
+        world.inflict(crash(node, Disk::Empty), FOR_GOOD);
+        train(&mut world, 120);
+    }
+    let cordons = world.run_state().unwrap().cordons();
+    assert_eq!(cordons.ignored_failure(), None, "gone-machines-count");
+}
+
+/// The members cannot reach the leader by themselves before the step has waited too long for them.
+#[test]
+#[should_panic(expected = "deaf-lead")]
+fn a_lead_that_stops_receiving_gets_no_member_blamed() {
+    for tenths in 0..10 {
+        let mut shape = Shape { has_collectives: true, ..Shape::plain(4, 4) };
+        shape.spec.relays = Some(true);
+        let mut world = at_step(shape, 0, 4);
+        assert_eq!(world.run_for(secs(1) / 10 * tenths), Ok(()));
+        let lead = holder(&world, "g1r0");
+        let from = world.nodes().filter(|&it| it != lead).collect();
+        world.inflict(
+            Fault::Cut { from, to: vec![lead], is_one_way: true, severs: false },
+            FOR_GOOD,
+        );
+        train(&mut world, 5);
+        let blames_member =
+            |it: &Change| matches!(it, Change::Fault { slot: Some(slot), .. } if slot.rank.0 > 0);
+        assert!(!world.take_changes().iter().any(blames_member), "deaf-lead");
+    }
+}
+
+/// The checker cannot load the batch, and that counts as the second machine on which it has failed.
+#[test]
+#[should_panic(expected = "outage-confirms-nan")]
+fn an_outage_of_the_data_does_not_confirm_a_machines_nan() {
+    let mut world = at_step(Shape::plain(2, 1), 0, 5);
+    world.inflict(Fault::Nan(holder(&world, "g1r0")), FOR_GOOD);
+    let is_checked = |it: &World| !it.run_state().unwrap().reviews().checks.is_empty();
+    assert_eq!(world.run_until(secs(10), is_checked), Ok(true));
+    world.inflict(Fault::DataOutage, secs(3) / 2);
+    let verdict = world.run_for(secs(60));
+    assert!(!format!("{verdict:?}").contains("wrongly skips"), "outage-confirms-nan");
+    assert_eq!(verdict, Ok(()));
 }
