@@ -171,6 +171,19 @@ fn machines_that_boot_minutes_apart_are_named_and_waited_for() {
 }
 
 #[test]
+fn the_status_asks_for_missing_hosts_only_if_some_are() {
+    let request = "start the missing hosts";
+    let mut world = at_step(noisy(), 1, 10);
+    black_out_holders(&mut world, [NEVER; 3]);
+    assert_waits(&mut world, MINUTE, &[request]);
+
+    let mut world = saved_at_10(noisy(), 13);
+    wipe(&mut world);
+    assert_waits(&mut world, MINUTE, &["cannot be replayed exactly"]);
+    assert!(!world.impasse().unwrap().contains(request));
+}
+
+#[test]
 fn a_newer_checkpoint_on_an_absent_machine_is_waited_for_although_no_sum_leads_to_it() {
     let mut world = saved_at_10(without_sums(noisy()), 13);
     let first = run(&world).catalog().get(Step(10)).unwrap().shards[0].holders.clone();

@@ -58,6 +58,29 @@ fn every_group_has_a_share_in_the_save_of_a_clean_stop_and_nothing_warns() {
     assert_eq!(saved.shards.len(), 4);
 }
 
+/// The first host has loaded the checkpoint while the other is still starting.
+#[test]
+fn a_resume_warns_of_a_missing_copy_only_if_the_run_trains_without_its_holder() {
+    for (delay, warns) in [(secs(1) / 2, false), (staging::FOR_GOOD, true)] {
+        let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 1) };
+        shape.spec.min_groups = 1;
+        let mut world = at_step_3(shape);
+        world.command(Command::Stop);
+        assert_stops_saved(&mut world, secs(30), Tier::Disks);
+        for (nth, node) in (0..).zip(world.host_nodes()) {
+            let fault = Fault::Crash { node, disk: Disk::Kept, loses_power: false };
+            world.inflict(fault, secs(5) + delay * nth);
+        }
+        assert_eq!(world.run_for(secs(1)), Ok(()));
+        world.command(Command::Resume);
+        let has_warned = world.run_until(secs(30), |world| {
+            world.checkpoint_warnings().iter().any(|it| it.contains("lack a second copy"))
+        });
+        assert_eq!(has_warned, Ok(warns));
+        assert!(world.committed() > world.run_state().unwrap().restored_from());
+    }
+}
+
 #[test]
 fn a_stop_waits_for_a_second_disk() {
     let mut world = at_step_3(Shape::plain(1, 1));

@@ -148,6 +148,7 @@ impl World {
     /// What the leader says of a replay that cannot go on exactly.
     pub fn impasse(&self) -> Option<String> {
         let machine = self.coordinators[self.leader()?.0 - self.hosts.len()].machine.as_ref()?;
-        Some(machine.leader()?.impasse(machine.run_state()?)?.cause.clone())
+        let why = machine.leader()?.impasse(machine.run_state()?)?;
+        Some(format!("{}; {}", why.cause, why.hint))
     }
 }

@@ -176,7 +176,14 @@ impl CheckpointManager {
                 moved.push((placed.shard.id, pair));
                 continue;
             }
-            self.under_replicated += 1;
+            // After a stop, the first hosts have loaded while the other holders are still starting.
+            let may_have_it = |host: &HostId| {
+                hoped.contains(host) || cluster.host(*host).is_some_and(|it| it.dismissed)
+            };
+            let is_resuming = cluster.loading.is_some()
+                && placed.holders.iter().all(may_have_it)
+                && separation.pair(cluster, &placed.holders).is_some();
+            self.under_replicated += usize::from(!is_resuming);
             if allowed > 0
                 && !copying.contains_key(&placed.shard)
                 && !self.is_saving_for_stop(cluster)

@@ -170,7 +170,11 @@ fn describe(
         0 => format!("; waiting for {}", names.join(", ")),
         more => format!("; waiting for {} and {more} more", names.join(", ")),
     };
-    let (to, hint) = (run_state.position(), "start the missing hosts with their folders");
+    let to = run_state.position();
+    let hint = match count {
+        0 => "no absent host is known to have that step, so check that each host has its folder",
+        _ => "start the missing hosts with their folders",
+    };
     let (outlook, hint) = match (bound, end) {
         (Some(bound), _) => (
             format!("a rollback to step {to} would give up {bound}"),
