@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
@@ -12,6 +13,7 @@ import torch
 
 import strikes
 from cluster import PATIENCE_S, SPARELINE, Cluster, is_running
+from cluster.processes import family
 from test_launchers import FOREVER, Machines, machines  # noqa: F401
 
 SCRIPT = Path(__file__).with_name("ending_script.py")
@@ -313,11 +315,6 @@ def test_a_job_whose_reports_cannot_be_written_saves_once_and_succeeds(machines:
     assert torch.load(machines.out / "model.pt")
 
 
-def descendants(pid: int) -> list[int]:
-    children = "".join(it.read_text() for it in Path(f"/proc/{pid}/task").glob("*/children"))
-    return [each for it in map(int, children.split()) for each in (it, *descendants(it))]
-
-
 def behind_a_shell(machines: Machines, *arguments: str) -> subprocess.Popen:  # noqa: F811
     machines.begin("groups=2", "checkpoint_every_steps=0")
     shell = "--no-python", "bash", "-c", '"$@"; true', "train.sh", sys.executable
@@ -328,8 +325,9 @@ def behind_a_shell(machines: Machines, *arguments: str) -> subprocess.Popen:  # 
 def test_pre_emption_saves_whatever_gets_the_signal(machines: Machines, to_all: bool):  # noqa: F811
     launcher = behind_a_shell(machines, "workers", FOREVER)
     machines.train(groups=2)
-    for pid in [launcher.pid, *descendants(launcher.pid) * to_all]:
-        os.kill(pid, SIGTERM)
+    for pid in family(launcher.pid) if to_all else [launcher.pid]:
+        with suppress(ProcessLookupError):
+            os.kill(pid, SIGTERM)
     assert launcher.wait(PATIENCE_S) == 0, machines.output()
     status = machines.status()
     assert status["checkpoints"]["disks"]["step"] == status["step"]
@@ -339,7 +337,7 @@ def test_pre_emption_saves_whatever_gets_the_signal(machines: Machines, to_all: 
 def test_a_script_behind_a_shell_dies_with_its_launcher(machines: Machines):  # noqa: F811
     launcher = behind_a_shell(machines, "plain", FOREVER)
     machines.train(groups=2)
-    processes = descendants(launcher.pid)
+    processes = family(launcher.pid)[1:]
     launcher.kill()
     machines.until("they had died", lambda: not any(map(is_running, processes)))
 

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster import PATIENCE_S, Cluster
+from cluster.processes import family, kill
 from test_launchers import Machines, machines  # noqa: F401
 
 #: No replay can give the same weights, and the loader has workers.
@@ -37,12 +38,6 @@ if __name__ == "__main__":
 def script(tmp_path: Path) -> Path:
     (tmp_path / "train.py").write_text(SCRIPT)
     return tmp_path / "train.py"
-
-
-def family(pid: int) -> list[int]:
-    files = Path(f"/proc/{pid}/task").glob("*/children")
-    children = [int(child) for file in files for child in file.read_text().split()]
-    return [pid, *(it for child in children for it in family(child))]
 
 
 def terminate(*waves: list[int], gap_s: float) -> None:
@@ -170,9 +165,7 @@ def test_signals_before_a_replay_has_ended_save_the_last_step_or_say_that_they_h
     first = machines.add("a", 2, script, "fork")
     machines.train(groups=2, steps=100)
     machines.command("hold", "--wait")
-    for pid in family(first.pid):
-        os.kill(pid, signal.SIGKILL)
-    first.wait()
+    kill(first)
 
     def loads(host: str) -> int:
         """A host that joins after the replay has begun gets its state from the other."""

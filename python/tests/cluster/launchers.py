@@ -3,12 +3,11 @@
 import json
 import os
 import signal
-import socket
 import subprocess
 import sys
 from pathlib import Path
 
-from .processes import SPARELINE
+from .processes import SPARELINE, free_port, of_each_thread
 from .run import PATIENCE_S, SCRIPT, Cluster
 
 
@@ -18,9 +17,7 @@ class SecuredCluster(Cluster):
     def __init__(self, out: Path) -> None:
         super().__init__(out)
         self.nodes: dict[str, subprocess.Popen] = {}
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            address = f"127.0.0.1:{free.getsockname()[1]}"
-        self.access = {"SPARELINE_COORDINATORS": f"c0={address}"}
+        self.access = {"SPARELINE_COORDINATORS": f"c0=127.0.0.1:{free_port()}"}
         self.access["SPARELINE_CREDENTIALS"] = str(out / "keys")
         subprocess.run([SPARELINE, "credentials", out / "keys"], check=True, capture_output=True)
         (self.dir / "history").mkdir(parents=True)
@@ -48,8 +45,7 @@ class SecuredCluster(Cluster):
         return {name: node.pid for name, node in self.nodes.items()}
 
     def thread_names(self, node: str) -> set[str]:
-        threads = Path(f"/proc/{self.nodes[node].pid}/task").glob("*/comm")
-        return {thread.read_text().strip() for thread in threads}
+        return set(of_each_thread(self.nodes[node].pid, "comm"))
 
     def stop(self) -> None:
         self.command("stop", "--wait")

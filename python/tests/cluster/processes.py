@@ -24,6 +24,7 @@ TIMED_OUT = 124
 T = TypeVar("T")
 # Below the ephemeral range, so that a port stays free while its process restarts.
 _ports = iter(random.sample(range(21000, 29000), 8000))
+_reservations: list[socket.socket] = []
 
 
 def wait(condition: Callable[[], T], seconds: float, every: float = 0.1) -> T:
@@ -35,9 +36,13 @@ def wait(condition: Callable[[], T], seconds: float, every: float = 0.1) -> T:
 
 
 def free_port() -> int:
+    """Reserves it against other tests as `spareline run` does, by the UDP port of that number."""
     while True:
         port = next(_ports)
-        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+        with suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as reservation:
+            reservation.bind(("127.0.0.1", port))
+            socket.create_server(("127.0.0.1", port)).close()
+            _reservations.append(reservation.dup())
             return port
 
 
@@ -48,12 +53,23 @@ def is_running(pid: int) -> bool:
         return False
 
 
-def children(pid: int) -> list[int]:
+def of_each_thread(pid: int, file: str) -> list[str]:
+    """Reads a file in /proc. A thread, or the whole process, may end meanwhile."""
     found = []
-    for task in Path(f"/proc/{pid}/task").glob("*/children"):
-        with suppress(OSError):
-            found += map(int, task.read_text().split())
+    with suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with suppress(OSError):
+                found.append((thread / file).read_text().strip())
     return found
+
+
+def children(pid: int) -> list[int]:
+    return [int(child) for text in of_each_thread(pid, "children") for child in text.split()]
+
+
+def family(pid: int) -> list[int]:
+    """The process, and then its descendants."""
+    return [pid, *(it for child in children(pid) for it in family(child))]
 
 
 def session(leader: subprocess.Popen) -> list[int]:
@@ -73,10 +89,7 @@ def signal_session(leader: subprocess.Popen, number: signal.Signals) -> None:
 
 def kill(*processes: subprocess.Popen) -> None:
     """Kills these at once, with their descendants."""
-    family = [process.pid for process in processes if process.poll() is None]
-    for pid in family:
-        family += children(pid)
-    for pid in family:
+    for pid in [pid for it in processes if it.poll() is None for pid in family(it.pid)]:
         with suppress(ProcessLookupError):
             os.kill(pid, signal.SIGKILL)
     for process in processes:
