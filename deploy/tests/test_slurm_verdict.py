@@ -20,11 +20,15 @@ while [ "$1" != bash ]; do shift; done
 SLURM_PROCID=0 SLURMD_NODENAME=n0 exec "$@"
 """
 HOST = "spareline host --dir $SPARELINE_DIR/$SPARELINE_NAME --compute-ms 10"
+_reservations: list[socket.socket] = []
 
 
 def free_port() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        return str(free.getsockname()[1])
+    """It stays bound, so the kernel gives it to nobody else. A node can still listen on it."""
+    _reservations.append(reservation := socket.socket())
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return str(reservation.getsockname()[1])
 
 
 @pytest.fixture
