@@ -1,11 +1,12 @@
 //! The clients of S3, Google Cloud Storage and Azure Blob Storage.
 
-use std::{sync::Arc, time::Duration};
+use std::{env, fs, sync::Arc, time::Duration};
 
 use object_store::{
-    ClientConfigKey, ObjectStore, Result, RetryConfig,
+    Certificate, ClientConfigKey, ClientOptions, Error, ObjectStore, Result, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     azure::{AzureConfigKey, MicrosoftAzureBuilder},
+    client::{HttpClient, HttpConnector, ReqwestConnector},
     gcp::{GoogleCloudStorageBuilder, GoogleConfigKey},
 };
 
@@ -17,6 +18,8 @@ type Settings<'a> = &'a [(&'a str, &'a str)];
 pub(super) const TIMEOUTS: Settings = &[("TIMEOUT", "1day"), ("READ_TIMEOUT", "30s")];
 /// The store is silent while it receives a part, so the leader's deadline for the job must do.
 pub(super) const UPLOAD_TIMEOUTS: Settings = &[("TIMEOUT", "1day")];
+/// AWS's own tools read this variable, but the client does not.
+const CA_BUNDLE: &str = "AWS_CA_BUNDLE";
 
 /// `None` if no service has this scheme.
 pub(super) fn open(
@@ -66,8 +69,38 @@ macro_rules! configured {
 /// checkpoint. All of them can delete one object at a time.
 fn s3(bucket: &str, settings: Settings) -> Result<AmazonS3Builder> {
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-    let builder = builder.with_disable_bulk_delete(true);
+    let mut builder = builder.with_disable_bulk_delete(true);
+    let (bundles, settings): (Vec<_>, Vec<&_>) = settings.iter().partition(|it| it.0 == CA_BUNDLE);
+    let bundle = bundles.last().map(|it| it.1.to_owned()).or_else(|| env::var(CA_BUNDLE).ok());
+    if let Some(path) = bundle.filter(|it| !it.is_empty()) {
+        let trusting = Trusting::read(&path).map_err(|why| Error::Generic {
+            store: "S3",
+            source: format!("cannot use {path} as {CA_BUNDLE}: {why}").into(),
+        })?;
+        builder = builder.with_http_connector(trusting);
+    }
     configured!(builder, settings, AmazonS3ConfigKey, Endpoint, S3Endpoint)
+}
+
+/// Makes clients that trust these authorities, and the system's. `with_client_options` would drop
+/// the options that came from the environment.
+#[derive(Debug)]
+struct Trusting(Vec<Certificate>);
+
+impl Trusting {
+    fn read(path: &str) -> anyhow::Result<Self> {
+        let authorities = Certificate::from_pem_bundle(&fs::read(path)?)?;
+        anyhow::ensure!(!authorities.is_empty(), "it has no certificate in PEM format");
+        Ok(Self(authorities))
+    }
+}
+
+impl HttpConnector for Trusting {
+    fn connect(&self, options: &ClientOptions) -> Result<HttpClient> {
+        let authorities = self.0.iter().cloned();
+        let options = authorities.fold(options.clone(), ClientOptions::with_root_certificate);
+        ReqwestConnector::default().connect(&options)
+    }
 }
 
 fn google(bucket: &str, settings: Settings) -> Result<GoogleCloudStorageBuilder> {
@@ -95,5 +128,15 @@ mod tests {
         let builder = s3("bucket", &[("AWS_ENDPOINT_URL", "http://me:se/cr@t@s3:9000")]);
         let endpoint = builder.unwrap().get_config_value(&AmazonS3ConfigKey::Endpoint);
         assert_eq!(endpoint.unwrap(), "http://s3:9000");
+    }
+
+    #[test]
+    fn a_ca_bundle_that_is_missing_or_empty_is_named() {
+        for (path, why) in
+            [("/no/such.pem", "No such file"), ("/dev/null", "it has no certificate")]
+        {
+            let error = s3("bucket", &[(CA_BUNDLE, path)]).unwrap_err().to_string();
+            assert!(error.contains(&format!("{path} as AWS_CA_BUNDLE: {why}")), "{error}");
+        }
     }
 }

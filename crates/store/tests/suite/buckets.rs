@@ -60,6 +60,20 @@ impl Server {
         Some(moto)
     }
 
+    /// A real S3 server, with its `data` in this folder. It speaks TLS if `certs` there has a key.
+    fn minio(folder: &str) -> Self {
+        let environment = [
+            ("MINIO_ROOT_USER", USER),
+            ("MINIO_ROOT_PASSWORD", KEY),
+            ("MINIO_UPDATE", "off"),
+            ("MINIO_BROWSER", "off"),
+        ];
+        let line = format!(
+            "minio server --address 127.0.0.1:PORT --certs-dir {folder}/certs {folder}/data"
+        );
+        Self::start(&line, &environment).expect("no MinIO")
+    }
+
     fn until(&self, what: &str, holds: impl Fn() -> bool) {
         let began = Instant::now();
         while !holds() {
@@ -205,14 +219,7 @@ async fn an_azure_container_is_a_store() {
 #[tokio::test]
 #[ignore = "`make test-stores` runs it, with MinIO"]
 async fn a_real_s3_server_that_is_killed_in_an_upload_loses_no_checkpoint() {
-    let environment = [
-        ("MINIO_ROOT_USER", USER),
-        ("MINIO_ROOT_PASSWORD", KEY),
-        ("MINIO_UPDATE", "off"),
-        ("MINIO_BROWSER", "off"),
-    ];
-    let line = "minio server --address 127.0.0.1:PORT --certs-dir certs data";
-    let mut minio = Server::start(line, &environment).expect("no MinIO");
+    let mut minio = Server::minio(".");
     let (user, payload) = (format!("{USER}:{KEY}"), "x-amz-content-sha256: UNSIGNED-PAYLOAD");
     minio.put("bucket", &["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", &user, "-H", payload]);
     let (store, rate_limit) = (minio.open("s3://bucket/killed"), &RateLimit::unlimited());
@@ -242,4 +249,35 @@ async fn a_real_s3_server_that_is_killed_in_an_upload_loses_no_checkpoint() {
     assert!(store.download(RUN, &new, rate_limit).await.unwrap() == new_bytes);
     assert_eq!(store.steps(RUN).await.unwrap(), [Step(2)]);
     minio.exercise("s3").await;
+}
+
+#[tokio::test]
+#[ignore = "`make test-stores` runs it, with MinIO"]
+async fn a_server_with_a_private_authority_is_trusted_only_with_aws_ca_bundle() {
+    let folder = tempdir().unwrap();
+    let prepare = "mkdir -p certs data/bucket && openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=s3 \
+                   -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:false \
+                   -keyout certs/private.key -out certs/public.crt";
+    let prepared = Command::new("sh").args(["-c", prepare]).current_dir(&folder).output().unwrap();
+    assert!(prepared.status.success(), "{prepared:?}");
+    let folder = folder.path().to_str().unwrap();
+    let minio = Server::minio(folder);
+    let (url, bundle) =
+        (format!("https://{}", minio.address), format!("{folder}/certs/public.crt"));
+    minio.until("it was ready", || {
+        let mut curl = Command::new("curl");
+        curl.args(["--silent", "--fail", "--noproxy", "*", "--cacert", &bundle]);
+        curl.arg(format!("{url}/minio/health/cluster")).status().unwrap().success()
+    });
+    let open = |bundle: &str| {
+        let settings = [
+            ("AWS_ENDPOINT_URL_S3", url.as_str()),
+            ("AWS_ACCESS_KEY_ID", USER),
+            ("AWS_SECRET_ACCESS_KEY", KEY),
+            ("AWS_CA_BUNDLE", bundle),
+        ];
+        Store::open_with("s3://bucket", &settings).unwrap()
+    };
+    exercise(&open(&bundle)).await;
+    assert!(matches!(open("").runs().await, Err(StoreError::Unavailable(_))));
 }
