@@ -128,6 +128,8 @@ def test_the_pods_train_pass_their_probes_and_leave_on_sigterm(
 
     before = status()
     holder = next(host["name"] for host in before["hosts"] if host["slot"])
+    machine = next(host["machine"] for host in before["hosts"] if host["name"] == holder)
+    assert machine == f"node{holder.split('-')[2]}", "a cordon must stay with the node"
     for name in [holder.removesuffix("-0"), before["leader"]]:
         pods[name].process.terminate()
         assert pods[name].process.wait(timeout=120) == 0

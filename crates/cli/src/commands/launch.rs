@@ -50,9 +50,13 @@ pub struct Args {
     #[arg(long, default_value_t = 1, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=HOSTS_MAX))]
     hosts: u64,
-    /// This machine's name. Its hosts are NAME-0, NAME-1 and so on [default: the host name]
+    /// This machine's name, by which it is ranked and cordoned [default: the host name]
     #[arg(long, env = "SPARELINE_MACHINE", value_name = "NAME")]
     machine: Option<String>,
+    /// The hosts are PREFIX-0, PREFIX-1 and so on. Give it if --dir moves between machines, as a
+    /// pod's volume does [default: the machine]
+    #[arg(long, env = "SPARELINE_NAME_PREFIX", value_name = "PREFIX")]
+    name_prefix: Option<String>,
     /// What fails together with this machine, such as its rack [default: the machine]
     #[arg(long, env = "SPARELINE_DOMAIN")]
     domain: Option<String>,
@@ -356,13 +360,14 @@ impl Args {
     /// The hosts, and the `MASTER_PORT` of each group's worth of them.
     fn hosts(&self, script: &Script) -> anyhow::Result<(Vec<Node>, Vec<Port>)> {
         let (mut hosts, mut ports) = (Vec::new(), Vec::new());
+        let prefix = self.name_prefix.as_ref().unwrap_or(&script.machine);
         for index in 0..self.hosts as usize {
             let rank = index as u32 % script.hosts_per_group;
             if rank == 0 {
                 ports.push(Port::reserve()?);
             }
             let place = HostPlace {
-                name: format!("{}-{index}", script.machine),
+                name: format!("{prefix}-{index}"),
                 domain: self.domain.clone().unwrap_or_else(|| script.machine.clone()),
                 index,
                 rank,

@@ -79,7 +79,10 @@ spec:
           env:
             - name: POD_IP
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            # A cordon stays with the node, and a host's name with the pod's volume.
             - name: SPARELINE_MACHINE
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            - name: SPARELINE_NAME_PREFIX
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: SPARELINE_DOMAIN
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
