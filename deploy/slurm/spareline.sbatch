@@ -17,6 +17,9 @@
 #SBATCH --ntasks-per-node=1
 # The loss of a node must not end the job.
 #SBATCH --no-kill
+# That of this script's node does. Slurm then starts the job again, and it resumes the run.
+#SBATCH --requeue
+#SBATCH --open-mode=append
 # Five minutes before the time limit, save and stop.
 #SBATCH --signal=B:USR1@300
 #
@@ -100,6 +103,28 @@ machine() {
         --dir "$local_dir/$SLURMD_NODENAME" --record "$run_dir" "$@"
 }
 
+# spread COUNT NODE... prints that many of the nodes, in their order, with the fewest under one leaf
+# switch. Neighbours tend to share a rack, so where that leaves a choice they are evenly spaced.
+spread() {
+    local count=$1 all=("${@:2}") chosen=() leaves leaf node nth step at best crowd least
+    local -A leaf_of=() taken=()
+    leaves=$(scontrol show topology 2>/dev/null | sed -n 's/.* Level=0 .*Nodes=\([^ ]*\).*/\1/p') || true
+    while read -r nth leaf; do
+        for node in ${leaf:+$(scontrol show hostnames "$leaf")}; do leaf_of[$node]=$nth; done
+    done < <(cat -n <<<"$leaves")
+    for ((nth = 0; nth < count; nth++)); do
+        least=$count
+        for ((step = 0; step < ${#all[@]}; step++)); do
+            at=$(((nth * ${#all[@]} / count + step) % ${#all[@]}))
+            crowd=${taken[${leaf_of[${all[at]}]:-0}]:-0}
+            [[ -n ${chosen[at]:-} ]] || ((crowd >= least)) || best=$at least=$crowd
+        done
+        chosen[best]=${all[best]}
+        taken[${leaf_of[${all[best]}]:-0}]=$((least + 1))
+    done
+    printf '%s\n' "${chosen[@]}"
+}
+
 # The number of the run's latest end, from a status.
 end_of() {
     [[ ! $1 =~ \"end\":\{\"id\":([0-9]+) ]] || echo "${BASH_REMATCH[1]}"
@@ -131,11 +156,7 @@ elif ((${#nodes[@]} < count)); then
         "submit it with --nodes $count or more" >&2
     exit 2
 fi
-# Neighbours in Slurm's list tend to share a rack, so the coordinators are evenly spaced in it.
-for ((nth = 0; nth < count; nth++)); do
-    nodes[nth]=${nodes[nth * ${#nodes[@]} / count]}
-done
-nodes=("${nodes[@]:0:count}")
+mapfile -t nodes < <(spread "$count" "${nodes[@]}")
 addresses=()
 for node in "${nodes[@]}"; do
     address=$(sinfo --noheader --Node --nodes "$node" --Format NodeAddr:255 | awk 'NR == 1 {print $1}')

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -29,6 +30,7 @@ hosts_per_domain = 2
 min_groups = 1
 parameters = 10_000
 """
+AUDIT = "spareline audit run --groups 2 --ranks 2 --min-groups 1 --seed 7 --parameters 10000"
 SLURM_CONF = """
 ClusterName=test
 SlurmctldHost=localhost(127.0.0.1)
@@ -40,6 +42,7 @@ SlurmdSpoolDir={dir}/spool-%n
 ProctrackType=proctrack/linuxproc
 SlurmdParameters=config_overrides
 TopologyPlugin=topology/tree
+JobRequeue=0
 MailProg=/bin/true
 PartitionName=all Nodes=ALL Default=YES
 """
@@ -48,12 +51,18 @@ SwitchName=rack0 Nodes=n[0-2]
 SwitchName=rack1 Nodes=n[3-6]
 SwitchName=spine Switches=rack[0-1]
 """
+UNEVEN_RACKS = """
+SwitchName=rack0 Nodes=n[0-3]
+SwitchName=rack1 Nodes=n4
+SwitchName=rack2 Nodes=n[5-6]
+SwitchName=spine Switches=rack[0-2]
+"""
 
 
 class Slurm:
     """Its daemons and jobs see only a loopback of their own, and all end with their first."""
 
-    def __init__(self, folder: Path, spareline: Path) -> None:
+    def __init__(self, folder: Path, spareline: Path, topology: str) -> None:
         self.folder = folder
         self.env = os.environ | {
             "SLURM_CONF": f"{folder}/slurm.conf",
@@ -63,7 +72,7 @@ class Slurm:
         }
         nodes = [f"NodeName=n{n} NodeAddr=127.0.1.{n + 1} Port={7000 + n} CPUs=2\n" for n in NODES]
         (folder / "slurm.conf").write_text(SLURM_CONF.format(dir=folder) + "".join(nodes))
-        (folder / "topology.conf").write_text(TOPOLOGY_CONF)
+        (folder / "topology.conf").write_text(topology)
         boot = f"""
             hostname localhost; ip link set lo up; ip address add 127.0.1.1/8 dev lo
             mungekey --keyfile munge.key
@@ -88,8 +97,8 @@ class Slurm:
         assert done.returncode == 0 or not check, done.stdout + done.stderr
         return done.stdout.strip()
 
-    def submit(self, host: str = f"exec {HOST}") -> str:
-        return self.shell(f"sbatch --parsable -N 7 {SCRIPT} run --no-python sh -c '{host}'")
+    def submit(self, host: str = f"exec {HOST}", nodes: int = len(NODES)) -> str:
+        return self.shell(f"sbatch --parsable -N {nodes} {SCRIPT} run --no-python sh -c '{host}'")
 
     def has_ended(self, job: str, state: str) -> bool:
         return self.shell(f"squeue --noheader --states all --jobs {job} --format %T") == state
@@ -104,10 +113,10 @@ class Slurm:
 
 
 @pytest.fixture
-def slurm(spareline, wait_until):
+def slurm(request, spareline, wait_until):
     # Not pytest's folder, whose long name would not fit the path of a socket.
     with tempfile.TemporaryDirectory() as folder:
-        slurm = Slurm(Path(folder), spareline)
+        slurm = Slurm(Path(folder), spareline, getattr(request, "param", TOPOLOGY_CONF))
         try:
             wait_until("the nodes are idle", lambda: slurm.shell("sinfo -h -o %t") == "idle")
             (slurm.folder / "run").mkdir()
@@ -153,9 +162,7 @@ def test_a_job_survives_faults_stops_in_time_and_resumes(slurm, wait_until):
     wait_until("it resumes", lambda: slurm.trains_beyond(step + 20))
     slurm.shell(f"scancel --batch --signal USR1 {job}")
     wait_until("the job ends", lambda: slurm.has_ended(job, "COMPLETED"))
-    slurm.shell(
-        "spareline audit run --groups 2 --ranks 2 --min-groups 1 --seed 7 --parameters 10000"
-    )
+    slurm.shell(AUDIT)
 
     # A job that finds the coordinators' folders gone must not begin anew.
     assert (slurm.folder / "run/initialized").read_text() == "5\n"
@@ -193,6 +200,80 @@ def test_a_job_that_is_cancelled_saves_its_last_step_and_resumes(slurm, wait_unt
         assert "has not stopped cleanly" not in (slurm.folder / f"slurm-{job}.out").read_text()
         # The next job may get other nodes.
         shutil.rmtree(slurm.folder / "local")
+
+
+@pytest.mark.parametrize("slurm", [UNEVEN_RACKS], ids=["uneven"], indirect=True)
+def test_no_rack_gets_a_majority_of_the_coordinators(slurm, wait_until):
+    (slurm.folder / "run/run.toml").write_text(RUN)
+    slurm.submit()
+    wait_until("it trains", lambda: slurm.trains_beyond(10))
+    addresses = [it["address"] for it in slurm.status()["coordinators"]]
+    assert addresses == [f"127.0.1.{n + 1}:7400" for n in (0, 1, 4, 5, 6)]
+
+
+def test_a_requeue_replaces_the_batch_scripts_node_and_a_coordinators(slurm, wait_until):
+    def trains_on_without(node: str, step: int) -> None:
+        wait_until("it is requeued", lambda: slurm.has_ended(job, "PENDING"))
+        # Slurm would wait two minutes.
+        slurm.shell(f"scontrol update JobId={job} StartTime=now+5")
+        wait_until("it runs", lambda: slurm.has_ended(job, "RUNNING"))
+        wait_until("it trains on", lambda: slurm.trains_beyond(step + 50))
+        assert node not in slurm.shell(f"scontrol show hostnames $(squeue -h -j {job} -o %N)")
+        wait_until("all five answer", lambda: roles() == ["follower"] * 4 + ["leader"])
+
+    def roles() -> list[str]:
+        return sorted(it["role"] for it in slurm.status().get("coordinators", []))
+
+    (slurm.folder / "run/run.toml").write_text(f'{RUN}store = "store"')
+    job = slurm.submit(nodes=6)
+    wait_until("it trains", lambda: slurm.trains_beyond(10))
+    step, first = slurm.status()["step"], slurm.shell(f"squeue -h -j {job} -o %B")
+    slurm.shell(f"scontrol update NodeName={first} State=DOWN Reason=test")
+    trains_on_without(first, step)
+
+    status = slurm.status()
+    second = f"n{int(status['coordinators'][-1]['address'].split(':')[0][-1]) - 1}"
+    slurm.shell(f"scontrol update NodeName={first} State=RESUME")
+    slurm.shell(f"scontrol update NodeName={second} State=DOWN Reason=test")
+    wait_until("one is missed", lambda: "unreachable" in roles())
+    wait_until("it trains on with four", lambda: slurm.trains_beyond(status["step"] + 50))
+    step = slurm.status()["step"]
+    slurm.shell(f"scontrol requeue {job}")
+    trains_on_without(second, step)
+    slurm.shell(f"scancel --batch --signal USR1 {job}")
+    wait_until("the job ends", lambda: slurm.has_ended(job, "COMPLETED"))
+    slurm.shell(AUDIT)
+
+
+def test_cordons_and_rotated_credentials_hold_in_the_next_job(slurm, wait_until):
+    def machines(condition: str) -> set[str]:
+        return {it["machine"] for it in slurm.status()["hosts"] if it["condition"] == condition}
+
+    (slurm.folder / "run/run.toml").write_text(RUN)
+    slurm.env["SPARELINE_HEALTH_CHECK"] = "test ! -e sick-$SLURMD_NODENAME"
+    slurm.env["SPARELINE_HEALTH_EVERY_S"] = "1"
+    job = slurm.submit()
+    wait_until("it has spares", lambda: slurm.trains_beyond(10) and len(machines("spare")) == 3)
+    bad, *_, sick = sorted(machines("training"))
+    slurm.shell(f"source run/env; spareline cordon {bad} --wait; touch sick-{sick}")
+    wait_until("both are out", lambda: machines("cordoned") == {bad, sick})
+
+    slurm.shell("cp -a run/credentials old")
+    for _ in range(3):
+        step = slurm.status()["step"]
+        slurm.shell("spareline credentials run/credentials --rotate")
+        # As docs/SECURITY.md says.
+        time.sleep(30)
+        wait_until("it trains on", lambda step=step: slurm.trains_beyond(step + 10))
+    slurm.shell("source run/env; ! spareline status --credentials old")
+
+    slurm.shell(f"scancel --batch --signal USR1 {job}")
+    wait_until("the job ends", lambda: slurm.has_ended(job, "COMPLETED"))
+    slurm.submit()
+    wait_until("it resumes", lambda: slurm.trains_beyond(step))
+    wait_until("both are still out", lambda: machines("cordoned") == {bad, sick})
+    slurm.shell(f"rm sick-{sick}")
+    wait_until("one has recovered", lambda: machines("cordoned") == {bad})
 
 
 def test_a_job_trains_the_pytorch_example_by_default(slurm, wait_until):
