@@ -1,13 +1,13 @@
 #!/bin/bash
-# Runs the Helm chart on real pods through a drain, a dead node, a pre-emption and an upgrade:  check.sh DIR
+# Runs the Helm chart on real pods through bad nodes, a rotation, a drain, a pre-emption and an upgrade:  check.sh DIR
 #
-# It needs root, the project's environment, and the programs that docs/DEPLOYMENT.md names. It stays in
+# It needs root, the project's environment, and the programs that README.md beside it names. It stays in
 # namespaces of its own, so nothing outlives it. DIR must not exist, and is kept for its logs.
 set -euo pipefail
 (($$ == 1)) || exec unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"
 repo=$(realpath "$(dirname "$0")/../..") dir=$(realpath -m "$1")
 for tool in etcd kube-{apiserver,controller-manager,scheduler} kube{let,ctl} helm coredns containerd runc busybox; do
-    command -v "$tool" >/dev/null || { echo "$tool is missing: see docs/DEPLOYMENT.md" && exit 2; }
+    command -v "$tool" >/dev/null || { echo "$tool is missing: see testing/kubernetes/README.md" && exit 2; }
 done
 mkdir "$dir"
 cd "$dir"
@@ -40,16 +40,25 @@ node_of_a_slot() {
     host=$(ask "next(it['name'] for it in hosts if it['slot'])")
     kubectl get pod "${host%-0}" -o 'jsonpath={.spec.nodeName}'
 }
+has_cordoned() { holds "{it['machine'] for it in hosts if it['condition'] == 'cordoned'} == {'$1'}"; }
+heads_the_ranking() { [[ $(give hosts | sed -n 2p) =~ ^$1\ .*$2 ]]; }
 release() { helm upgrade --install "$run" "$repo/deploy/helm/spareline" --values values.yaml "$@" >>logs/helm; }
 
 cat >values.yaml <<END
 run: {groups: 2, min_groups: 1, checkpoint_every_steps: 100000, store: /store}
-hosts: {replicas: 4, domainLabel: topology.kubernetes.io/zone}
+hosts:
+  replicas: 4
+  domainLabel: topology.kubernetes.io/zone
+  script: [$repo/testing/kubernetes/faulty_gpt.py, --steps=100000]
+env:
+  - {name: SPARELINE_HEALTH_CHECK, value: 'test ! -e /faults/sick-\$SPARELINE_MACHINE'}
+  - {name: SPARELINE_HEALTH_EVERY_S, value: "2"}
 terminationGracePeriodSeconds: 40
 deadNodeSeconds: 5
-volumes: [{name: store, hostPath: {path: $dir/store}}]
-volumeMounts: [{name: store, mountPath: /store}]
+volumes: [{name: store, hostPath: {path: $dir/store}}, {name: faults, hostPath: {path: $dir/faults}}]
+volumeMounts: [{name: store, mountPath: /store}, {name: faults, mountPath: /faults}]
 END
+mkdir faults
 for n in 1 2; do
     spareline credentials "keys$n" >/dev/null
     kubectl create secret generic "spareline-credentials-$n" --from-file "keys$n"
@@ -60,6 +69,57 @@ kubectl patch secret spareline-credentials-{1,2} -p '{"immutable": true}'
 release
 trains_on "it trains" 3 2
 await "the domains are the nodes' labels" holds "all(it['domain'].startswith('rack') for it in hosts)"
+
+step=$(ask step) bad=$(node_of_a_slot)
+touch "faults/slow-$bad"
+await "the slow node heads the ranking" heads_the_ranking "$bad" ' [1-9][0-9]+%'
+give cordon "$bad" --wait
+rm "faults/slow-$bad"
+trains_on "it trains on without that node" "$((step + 3))" 1
+# Its pod moves away, and a pod of another name has nowhere else to go.
+moved=$(pods host .metadata.name --field-selector "spec.nodeName=$bad")
+other=$(ask "next(it['name'] for it in hosts if it['condition'] == 'spare')")
+kubectl cordon "$bad" && kubectl delete pod "$moved"
+trains_on "the cordon has not followed its pod" "$((step + 3))" 2
+kubectl cordon -l "kubernetes.io/hostname!=$bad" && kubectl uncordon "$bad" && kubectl delete pod "${other%-0}"
+await "the next pod on that node is cordoned" has_cordoned "$bad"
+kubectl uncordon -l "kubernetes.io/hostname!=$bad"
+give uncordon "$bad"
+
+step=$(ask step) bad=$(node_of_a_slot)
+touch "faults/sick-$bad"
+await "a failed health check has cordoned its node" has_cordoned "$bad"
+rm "faults/sick-$bad"
+trains_on "that node has recovered" "$((step + 3))" 2
+
+step=$(ask step) bad=$(node_of_a_slot)
+touch "faults/hang-$bad"
+await "the hung node is named" holds "[it['machine'] for it in hosts if it['condition'] == 'hung'] == ['$bad']"
+give hosts
+give stacks "$(ask "next(it['name'] for it in hosts if it['machine'] == '$bad')")" | grep obey_the_faults
+rm "faults/hang-$bad"
+give drain "$bad" --wait
+trains_on "a drain has ended the hang" "$((step + 3))" 2
+await "no step was lost" holds "restores == 0 and redone_steps == 0"
+
+step=$(ask step)
+cp -a keys1 rotated
+kubectl create secret generic rotated --from-file rotated
+release --set rotateInPlace=true,credentials=rotated
+for it in statefulset/gpt-{coordinator,host} deployment/gpt-operator; do kubectl rollout status "$it" --timeout 600s >/dev/null; done
+trains_on "it has trained through a rollout" "$((step + 3))" 2
+lives() { pods host,coordinator '.metadata.uid,:.status.containerStatuses[0].restartCount'; }
+before=$(lives)
+for stage in 1 2 3; do
+    spareline credentials rotated --rotate >/dev/null
+    kubectl create secret generic rotated --from-file rotated --dry-run=client -o yaml | kubectl replace -f -
+    # A change of a pod makes its kubelet fetch the Secret at once.
+    kubectl annotate pods --all --overwrite "stage=$stage" >/dev/null
+    sleep 30
+    trains_on "it trains after stage $stage of a rotation" "$(ask step)" 2
+done
+kubectl exec gpt-host-0 -c host -- cat /etc/spareline/credentials/ca.pem | cmp - rotated/ca.pem
+[[ $(lives) == "$before" ]] || { echo "FAILED: the rotation has restarted a pod" && exit 1; }
 
 step=$(ask step) dead=$(node_of_a_slot)
 ip link set "v${dead#node}" down
