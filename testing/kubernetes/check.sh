@@ -72,7 +72,7 @@ await "the domains are the nodes' labels" holds "all(it['domain'].startswith('ra
 
 step=$(ask step) bad=$(node_of_a_slot)
 touch "faults/slow-$bad"
-await "the slow node heads the ranking" heads_the_ranking "$bad" ' [1-9][0-9]+%'
+await "the slow node heads the ranking" heads_the_ranking "$bad" ' ([1-9][0-9]+%|slow in)'
 give cordon "$bad" --wait
 rm "faults/slow-$bad"
 trains_on "it trains on without that node" "$((step + 3))" 1

@@ -151,6 +151,19 @@ fn a_host_that_sets_the_pace_heads_the_ranking_and_leaves_it_when_it_recovers() 
 }
 
 #[test]
+fn a_host_that_was_evicted_as_slow_heads_the_ranking_although_it_is_late_no_more() {
+    let mut world = at_step(Shape::plain(4, 1), 0, 12);
+    let (hung, slow) = (holder(&world, "g0r0"), holder(&world, "g3r0"));
+    world.inflict(Fault::Hang { node: hung, is_deaf: true }, MINUTE);
+    run(&mut world, MINUTE * 2);
+    world.inflict(Fault::Slow(slow, 6), FOR_GOOD);
+    run(&mut world, MINUTE * 2);
+    let suspects = world.status().unwrap().suspects;
+    assert_eq!(suspects[0].lateness, 0.0);
+    assert_eq!(suspects[0].worst_host.clone().unwrap(), world.name(slow));
+}
+
+#[test]
 fn a_host_that_hangs_does_not_count_as_a_spare() {
     let mut world = at_step(Shape::plain(3, 1), 0, 12);
     world.inflict(Fault::Hang { node: holder(&world, "g1r0"), is_deaf: true }, MINUTE);

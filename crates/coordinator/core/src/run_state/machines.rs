@@ -20,7 +20,7 @@ pub struct Slowness {
     /// The only one of its hosts that has been slow. One accelerator may be slow by itself.
     only: Option<HostId>,
     /// The step after which one of its hosts last went back to work.
-    retried_after: Option<Step>,
+    pub retried_after: Option<Step>,
 }
 
 /// Every machine that a host has joined from. A name stands for one machine in each domain.

@@ -15,6 +15,9 @@ const SUSPECTS_MAX: usize = 256;
 const LATENESS_MIN: f64 = 0.02;
 /// In the ranking, one eviction weighs as much as this part of each step.
 const LATENESS_PER_EVICTION: f64 = 0.01;
+/// A host that was evicted as too slow has no lateness until it works again. It weighs this much
+/// more, so that the noise of healthy hosts does not hide it.
+const LATENESS_OF_A_STRAGGLER: f64 = 0.1;
 const PHASES: [(HostPhase, &str); 6] = [
     (HostPhase::LoadBatch, "load_batch"),
     (HostPhase::Compute, "compute"),
@@ -28,11 +31,14 @@ const PHASES: [(HostPhase, &str); 6] = [
 struct Figures {
     lateness: f64,
     evictions: u32,
+    is_straggler: bool,
 }
 
 impl Figures {
     fn weight(self) -> f64 {
-        self.lateness + f64::from(self.evictions) * LATENESS_PER_EVICTION
+        self.lateness
+            + f64::from(self.evictions) * LATENESS_PER_EVICTION
+            + f64::from(self.is_straggler) * LATENESS_OF_A_STRAGGLER
     }
 }
 
@@ -45,7 +51,8 @@ pub fn rank_machines(
     let assignments = run_state.assignments();
     let mut hosts = BTreeMap::<HostId, Figures>::new();
     for (&host, &count) in run_state.annals().faults_by_host() {
-        hosts.entry(host).or_default().evictions = count;
+        let is_straggler = assignments.slowness(host).is_some_and(|it| it.retried_after.is_none());
+        hosts.insert(host, Figures { lateness: 0.0, evictions: count, is_straggler });
     }
     let lateness = observations.into_iter().flat_map(Observations::lateness);
     for (host, lateness) in lateness.filter(|it| it.1 >= LATENESS_MIN) {
@@ -60,6 +67,7 @@ pub fn rank_machines(
         *all = Figures {
             lateness: all.lateness.max(own.lateness),
             evictions: all.evictions + own.evictions,
+            is_straggler: all.is_straggler || own.is_straggler,
         };
         *worst = worst.filter(|it| hosts[it].weight() >= own.weight()).or(Some(host));
     }
