@@ -39,3 +39,13 @@ the eviction. A host could not tell by itself: an update that hangs is never cal
 ## A wrong guess
 
 The time of a commit was first measured against the log's clock, and came out as 0.08 ms beside syncs of 9 ms. That clock is set to each entry's stamp when the entry is applied.
+
+## On pods and under Slurm
+
+- The chart named a machine after its pod, so a cordon followed the pod. Naming the hosts after the node too would part them from their volumes, and make two pods of
+  a node clash. So the machine is the node, and `--name-prefix` is the pod.
+- A node that was four times slower was evicted within seconds, and then had no lateness. It ranked third, below two healthy nodes with 5% and 4% of noise. A higher weight
+  for every eviction would bury a slow machine under weeks of old faults. So only a straggler that has not worked since weighs more, by 10%, which a machine that is 15% late still beats.
+- We expected `--requeue` to bring a job back after the loss of the batch script's node. With `--no-kill`, Slurm 22.05 kills the script and fails the job. A second job with
+  `--dependency afternotok` does it.
+- Evenly spaced coordinators put three of five into one rack, for racks of 4, 1 and 2 nodes. The script now reads the leaf switches.

@@ -17,7 +17,7 @@
 #SBATCH --ntasks-per-node=1
 # The loss of a node must not end the job.
 #SBATCH --no-kill
-# That of this script's node does. Slurm then starts the job again, and it resumes the run.
+# `scontrol requeue` replaces lost nodes, and the run resumes.
 #SBATCH --requeue
 #SBATCH --open-mode=append
 # Five minutes before the time limit, save and stop.

@@ -97,8 +97,8 @@ class Slurm:
         assert done.returncode == 0 or not check, done.stdout + done.stderr
         return done.stdout.strip()
 
-    def submit(self, host: str = f"exec {HOST}", nodes: int = len(NODES)) -> str:
-        return self.shell(f"sbatch --parsable -N {nodes} {SCRIPT} run --no-python sh -c '{host}'")
+    def submit(self, host: str = f"exec {HOST}", options: str = "-N 7") -> str:
+        return self.shell(f"sbatch --parsable {options} {SCRIPT} run --no-python sh -c '{host}'")
 
     def has_ended(self, job: str, state: str) -> bool:
         return self.shell(f"squeue --noheader --states all --jobs {job} --format %T") == state
@@ -211,11 +211,8 @@ def test_no_rack_gets_a_majority_of_the_coordinators(slurm, wait_until):
     assert addresses == [f"127.0.1.{n + 1}:7400" for n in (0, 1, 4, 5, 6)]
 
 
-def test_a_requeue_replaces_the_batch_scripts_node_and_a_coordinators(slurm, wait_until):
+def test_the_next_job_replaces_the_scripts_node_and_a_requeue_a_coordinators(slurm, wait_until):
     def trains_on_without(node: str, step: int) -> None:
-        wait_until("it is requeued", lambda: slurm.has_ended(job, "PENDING"))
-        # Slurm would wait two minutes.
-        slurm.shell(f"scontrol update JobId={job} StartTime=now+5")
         wait_until("it runs", lambda: slurm.has_ended(job, "RUNNING"))
         wait_until("it trains on", lambda: slurm.trains_beyond(step + 50))
         assert node not in slurm.shell(f"scontrol show hostnames $(squeue -h -j {job} -o %N)")
@@ -225,9 +222,10 @@ def test_a_requeue_replaces_the_batch_scripts_node_and_a_coordinators(slurm, wai
         return sorted(it["role"] for it in slurm.status().get("coordinators", []))
 
     (slurm.folder / "run/run.toml").write_text(f'{RUN}store = "store"')
-    job = slurm.submit(nodes=6)
+    job = slurm.submit(options="-N 6")
     wait_until("it trains", lambda: slurm.trains_beyond(10))
     step, first = slurm.status()["step"], slurm.shell(f"squeue -h -j {job} -o %B")
+    job = slurm.submit(options=f"-N 6 --dependency afternotok:{job}")
     slurm.shell(f"scontrol update NodeName={first} State=DOWN Reason=test")
     trains_on_without(first, step)
 
@@ -239,6 +237,9 @@ def test_a_requeue_replaces_the_batch_scripts_node_and_a_coordinators(slurm, wai
     wait_until("it trains on with four", lambda: slurm.trains_beyond(status["step"] + 50))
     step = slurm.status()["step"]
     slurm.shell(f"scontrol requeue {job}")
+    wait_until("it is requeued", lambda: slurm.has_ended(job, "PENDING"))
+    # Slurm would wait two minutes.
+    slurm.shell(f"scontrol update JobId={job} StartTime=now+5")
     trains_on_without(second, step)
     slurm.shell(f"scancel --batch --signal USR1 {job}")
     wait_until("the job ends", lambda: slurm.has_ended(job, "COMPLETED"))
