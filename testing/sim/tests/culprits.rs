@@ -317,3 +317,19 @@ fn a_host_whose_updates_differ_is_named_and_seldom_resyncs() {
         assert_eq!(world.run_until(limit * 2, is_whole), Ok(true));
     }
 }
+
+/// The checker cannot load the batch, which is no second failure of its gradient.
+#[test]
+fn an_outage_of_the_data_does_not_confirm_a_machines_nan() {
+    for outage_ms in [1500, 5000, 20_000] {
+        let mut world = crate::staging::at_step(Shape::plain(2, 1), 0, 5);
+        world.inflict(Fault::Nan(holder(&world, "g1r0")), FOR_GOOD);
+        let is_checked = |it: &World| !it.run_state().unwrap().reviews().checks.is_empty();
+        assert_eq!(world.run_until(FOR_GOOD, is_checked), Ok(true));
+        let outage = Duration::from_millis(outage_ms);
+        world.inflict(Fault::DataOutage, outage);
+        let limit = outage + Duration::from_secs(30);
+        assert_eq!(world.run_until(limit, |it| it.committed().0 == 10), Ok(true));
+        assert!(world.run_state().unwrap().steps().skipped().is_empty(), "{outage_ms}");
+    }
+}

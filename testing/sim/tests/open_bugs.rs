@@ -208,17 +208,3 @@ fn a_lead_that_stops_receiving_gets_no_member_blamed() {
         assert!(!world.take_changes().iter().any(blames_member), "deaf-lead");
     }
 }
-
-/// The checker cannot load the batch, and that counts as the second machine on which it has failed.
-#[test]
-#[should_panic(expected = "outage-confirms-nan")]
-fn an_outage_of_the_data_does_not_confirm_a_machines_nan() {
-    let mut world = at_step(Shape::plain(2, 1), 0, 5);
-    world.inflict(Fault::Nan(holder(&world, "g1r0")), FOR_GOOD);
-    let is_checked = |it: &World| !it.run_state().unwrap().reviews().checks.is_empty();
-    assert_eq!(world.run_until(secs(10), is_checked), Ok(true));
-    world.inflict(Fault::DataOutage, secs(3) / 2);
-    let verdict = world.run_for(secs(60));
-    assert!(!format!("{verdict:?}").contains("wrongly skips"), "outage-confirms-nan");
-    assert_eq!(verdict, Ok(()));
-}

@@ -200,6 +200,8 @@ pub fn compare(results: &[GroupResult], limits: Limits) -> Finding {
             Some(right) => Finding::BadMachine { wrong: 0, right },
             None if results.len() == 1 => Finding::Doubtful,
             None if own.has_raised() => Finding::BadBatch(SkipReason::Raised),
+            // A group that could not load the batch has not shown that its gradient is not finite.
+            None if results[1..].iter().all(GroupResult::has_raised) => Finding::Inconclusive,
             None => Finding::BadBatch(SkipReason::NotFinite),
         };
     }
@@ -322,6 +324,7 @@ mod tests {
             ("so does an outlier", &[of(1e3)], Doubtful),
             ("and a gradient that has vanished", &[of(0.0)], Doubtful),
             ("not finite twice", &[NAN, NAN], BadBatch(SkipReason::NotFinite)),
+            ("not finite, and not loaded elsewhere", &[NAN, RAISED], Inconclusive),
             ("raised twice", &[RAISED, RAISED], BadBatch(SkipReason::Raised)),
             ("finite elsewhere", &[NAN, of(1.0)], BadMachine { wrong: 0, right: 1 }),
             ("ordinary elsewhere", &[of(1e3), of(1.0)], BadMachine { wrong: 0, right: 1 }),
