@@ -120,6 +120,19 @@ def test_a_script_that_cannot_share_its_batches_is_refused(train, source, option
         train(source, **options)
 
 
+def test_a_mean_over_the_list_is_refused_with_master_weights_too(balanced_stub):
+    masters, gradient = spareline.MasterWeights(), torch.zeros(1)
+    weight = masters.add("weight", torch.zeros(1), gradient)
+    run = spareline.Run(masters, torch.optim.SGD([weight], 0.01))
+
+    def body(batch) -> None:
+        gradient.copy_(torch.tensor(batch).float().mean())
+        run.step(divide_by=len(batch))
+
+    with pytest.raises(spareline.BadInputError, match="gradient did not double"):
+        run.train(body, load, steps=1)
+
+
 @pytest.mark.filterwarnings("ignore:::lightning")
 def test_lightning_weighs_and_numbers_the_absent_groups_micro_batches(balanced_stub, monkeypatch):
     import lightning.pytorch as pl

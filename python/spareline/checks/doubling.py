@@ -10,8 +10,10 @@ import math
 from functools import partial
 from typing import TYPE_CHECKING
 
+from torch import Tensor
+
 from spareline.checks.probes import TOLERANCE, Probes
-from spareline.checks.requests import Batch, Passes
+from spareline.checks.requests import Batch, Passes, PassRequest
 from spareline.data.microbatches import OR_CONSTANT
 from spareline.heuristics import Check
 
@@ -26,11 +28,11 @@ _RAISED = (
 
 
 def check_doubling(probes: Probes, sharding: "Sharding | None") -> Passes[None]:
-    once = yield from probes.run_pass(Batch.DEALT_ONCE)
-    before = math.fsum(probes.gather(probes.divisor))
+    yield PassRequest(Batch.DEALT_ONCE)
+    once, before = _handed_in(probes)
     probes.provoked_errors = errors = list[Exception]()
     try:
-        twice = yield from probes.run_pass(Batch.DEALT_TWICE)
+        yield PassRequest(Batch.DEALT_TWICE)
     except GeneratorExit:  # The body of a `for` loop has raised.
         Check.MICRO_BATCHES.warn(*_RAISED)
         raise
@@ -41,7 +43,7 @@ def check_doubling(probes: Probes, sharding: "Sharding | None") -> Passes[None]:
         tell = partial(sharding.leave_pass_together, errors[0], tell)
     if raised := [error for of_rank in tell() for error in of_rank]:
         Check.MICRO_BATCHES.refuse(f"{_RAISED[0]}: {raised[0]}", _RAISED[1])
-    after = math.fsum(probes.gather(probes.divisor))
+    twice, after = _handed_in(probes)
     if not math.isclose(after, 2 * before, rel_tol=TOLERANCE):
         Check.MICRO_BATCHES.refuse(
             f"{_TWICE} divide_by went from {before:g} to {after:g} and did not double. So the "
@@ -55,3 +57,8 @@ def check_doubling(probes: Probes, sharding: "Sharding | None") -> Passes[None]:
             "run the model inside a `for` loop over the whole list, which seeds each micro-batch's "
             f"dropout, and do not divide the losses by the list's length, {OR_CONSTANT}",
         )
+
+
+def _handed_in(probes: Probes) -> tuple[Tensor, float]:
+    gradient, divisor = probes.handed_in
+    return gradient, math.fsum(probes.gather(divisor))

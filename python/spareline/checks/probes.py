@@ -52,8 +52,9 @@ class Probes:
         self._latest = self.first = torch.empty(0, device="cpu")
         #: The same for what the latest warm-up pass has added to each buffer.
         self.buffer_changes = self.first
-        #: This rank's `divide_by` in the latest pass that a probe has asked for, or else 0.
-        self.divisor = 0.0
+        #: That sample once master weights have their `grad` too, and this rank's `divide_by` or 0.
+        #: They are noted only in the passes that test a balanced run.
+        self.handed_in = self.first, 0.0
         #: A list during a pass that may well make the body raise. The observer adds the error.
         self.provoked_errors: list[Exception] | None = None
 

@@ -63,9 +63,9 @@ class WarmupChecks:
         """The first pass had changed these."""
         self._body.check_no_lazy_init(changed_buffers, self._changed_attributes)
 
-    def note_divisor(self, divisor: float) -> None:
-        """A pass that `probes` or `probes_for_balance` has asked for has called `run.step`."""
-        self._probes.divisor = divisor
+    def after_dealt_pass(self, divisor: float) -> None:
+        """A pass that `probes_for_balance` has asked for has called `run.step`."""
+        self._probes.handed_in = self._probes.sample_gradient(), divisor
 
     def probes(
         self, source: Source, first: BatchId, sharding: "Sharding | None", *, has_divisor: bool

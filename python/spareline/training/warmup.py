@@ -46,7 +46,8 @@ class WarmUp:
         self._errors: list[BaseException] = []
         self._probes: Passes[None] | None = None
         self._first = self._first_passes()
-        self._has_probed_balance = False
+        #: Whether the passes that test a balanced run have begun. They are the last ones.
+        self._knows_of_balance = False
 
     def __enter__(self) -> None:
         pass
@@ -75,16 +76,18 @@ class WarmUp:
 
     def has_passes_for(self, slot: Task.Prepare) -> bool:
         """Unless the model is sharded, only its slot tells a host that the run is balanced."""
-        return slot.is_balanced and self._trainer.sharding is None and not self._has_probed_balance
+        return slot.is_balanced and self._trainer.sharding is None and not self._knows_of_balance
 
     def resume_for(self, slot: Task.Prepare) -> None:
         """`next_pass` then gives those passes."""
-        self._probes, self._has_probed_balance = self._probes_for_balance(slot), True
+        self._probes = self._probes_for_balance(slot)
 
     def end_pass(self, metrics: Metrics) -> None:
         """The body has called `run.step`."""
         if self._findings is not None:
-            self._checks.note_divisor(float(self._trainer.floats.metrics.own_divisor(metrics)))
+            if self._knows_of_balance:
+                divisor = self._trainer.floats.metrics.own_divisor(metrics)
+                self._checks.after_dealt_pass(float(divisor))
             return self._trainer.drop_gradient()
         if self._trainer.sharding is not None:
             self._feed.source.check_ranks(self._trainer.sharding.group.gather)
@@ -134,6 +137,7 @@ class WarmUp:
             yield from self._probes_for_balance(sharding.group.slot)
 
     def _probes_for_balance(self, slot: Task.Prepare) -> Passes[None]:
+        self._knows_of_balance = True
         self._feed.take_slot(slot)
         yield from self._checks.probes_for_balance(self._trainer.sharding)
 
