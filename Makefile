@@ -144,7 +144,7 @@ test-megatron-full: extension $(MEGATRON)/.ready
 test-deploy: build extension
 	$(PYTEST) --maxprocesses=8 deploy/tests
 
-# The Helm chart on real pods, in about seven minutes. docs/DEPLOYMENT.md says what it needs.
+# The Helm chart on real pods, in about 15 minutes. testing/kubernetes/README.md says what it needs.
 test-kubernetes: extension
 	testing/kubernetes/check.sh $$(mktemp -d)/cluster
 

@@ -32,6 +32,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [A leader made of parts](a-leader-made-of-parts.md) | From 44 fields to 12, and a summary for each group, with equal traces as the proof. |
 | **A cheaper step** | |
 | [A step's overhead, derived from its sizes](a-step-derived-from-its-sizes.md) | What the planner's constants and the old benchmarks hid. |
+| [A pass that must double](a-pass-that-must-double.md) | One test for scripts that cannot be balanced, and how Lightning and Megatron share micro-batches. |
 | [Sums behind the commit](sums-behind-the-commit.md) | A commit waits for the sum of the step before. The three modes side by side. |
 | [One pass for each bucket](one-pass-for-each-bucket.md) | Native passes, a GPU's counts, and why CPUs get no transport of their own. |
 | [What the checks of a script cost](what-the-checks-cost.md) | A gradient is read only once the script holds it. |
@@ -182,4 +183,5 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [The cost of a step](the-cost-of-a-step.md) | A fair benchmark, a tenth of the Python for each tensor, and the aims that we still miss. |
 | [The passes over memory](the-passes-over-memory.md) | Why an update in parts lost, what a bucket costs, and what was wrong with the rivals under kills. |
 | [Beside torchft](beside-torchft.md) | Where we win, and where we lose. |
+| [The interfaces on an idle machine](the-interfaces-on-an-idle-machine.md) | Each against its plain form, Lightning without its hook, and why `link-bound` is no slower. |
 | [One launcher, and whose fault an exception is](one-launcher.md) | The leader judges exceptions, and a spare starts over only if it has read its rank. |
