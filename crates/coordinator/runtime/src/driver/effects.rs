@@ -6,7 +6,7 @@ use spareline_coordinator_core::{
 };
 use spareline_net::Frame;
 use spareline_node::{Moment, unix_seconds};
-use spareline_protocol::{Command, Down, IssuedCommand};
+use spareline_protocol::{Command, Down, IssuedCommand, Step};
 use tokio::task::yield_now;
 
 use super::Driver;
@@ -20,30 +20,30 @@ impl Driver {
             if let Some(leader) = instance.coordinator.leader() {
                 self.recorder.note_store(leader.checkpoint_manager().store_trouble());
             }
-            let hold = self.hold_if_time_is_up(&effects);
-            if let Err(error) = self.carry_out(effects).await {
-                return self.stop_instance(&error);
-            }
+            let hold = match self.carry_out(effects).await {
+                Ok(last) => last.and_then(|step| self.hold_after(step)),
+                Err(error) => return self.stop_instance(&error),
+            };
             next = hold.or_else(|| self.links.take_cut().map(Event::LinkClosed));
         }
     }
 
-    /// The command that ends a drill's run, if these effects commit its last step.
-    fn hold_if_time_is_up(&mut self, effects: &[Effect]) -> Option<Event> {
-        self.hooks.switches().time_up_t.filter(|&t| unix_seconds() > t)?;
-        let after = effects.iter().rev().find_map(|effect| match effect {
-            Effect::Changed { change: Change::Committed { step, .. }, .. } => Some(*step),
-            _ => None,
-        });
-        let command = Command::Hold { after: Some(after?) };
+    fn is_time_up(&self) -> bool {
+        self.hooks.switches().time_up_t.is_some_and(|t| unix_seconds() > t)
+    }
+
+    /// The command that ends a drill's run.
+    fn hold_after(&mut self, step: Step) -> Option<Event> {
+        let command = Command::Hold { after: Some(step) };
         let seen = self.instance.as_ref().ok()?.coordinator.run_state()?.log_id();
         let hold = IssuedCommand { command, seen };
         Some(Event::Command(self.admin_handler.next_command_id(), hold))
     }
 
-    async fn carry_out(&mut self, effects: Vec<Effect>) -> Result<(), redb::Error> {
+    /// Returns a drill's last step, if these effects commit it.
+    async fn carry_out(&mut self, effects: Vec<Effect>) -> Result<Option<Step>, redb::Error> {
         self.label_disk()?;
-        let mut has_committed = false;
+        let (mut has_committed, mut last) = (false, None);
         for effect in effects {
             let Ok(instance) = &self.instance else { break };
             match (effect, instance.coordinator.run_state()) {
@@ -71,7 +71,11 @@ impl Driver {
                 }
                 (Effect::Multicast(messages), _) => self.multicast(messages, has_committed).await,
                 (Effect::Changed { log_id, unix_ms, change }, Some(run_state)) => {
-                    has_committed |= matches!(change, Change::Committed { .. });
+                    if let Change::Committed { step, .. } = change {
+                        has_committed = true;
+                        // The time may have run out during a write among these very effects.
+                        last = self.is_time_up().then_some(step);
+                    }
                     self.log_clock.note_entry(log_id, unix_ms);
                     self.recorder.record(run_state, log_id, unix_ms, &change);
                     let (durations, t) = (&mut self.recorder.durations, unix_ms as f64 / 1000.0);
@@ -100,7 +104,7 @@ impl Driver {
                 }
             }
         }
-        Ok(())
+        Ok(last)
     }
 
     async fn multicast(&mut self, messages: Vec<(Down, Vec<LinkId>)>, has_committed: bool) {
