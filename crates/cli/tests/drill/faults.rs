@@ -156,8 +156,9 @@ fn a_resync_outlives_its_recovery_source_and_its_joiner() {
 
 #[test]
 fn a_blackout_in_mid_save_is_restored_through_more_faults() {
+    // A run of seconds could end with the commit that was in flight, before any restore.
     let drill = Drill::new(
-        "run = { seconds = 7 }
+        "run = { steps = 120 }
          fault = [
              { at_s = 1.5, do = 'corrupt', target = 'any-host' },
              { at_s = 1.5, do = 'kill', target = 'everything', when = 'checkpoint', for_s = 0.5 },
