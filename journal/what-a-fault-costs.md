@@ -54,6 +54,51 @@ That resync ended just before a commit, so we infer that its last sum had hardly
 Alone, a kill was noticed after 60 to 105 ms, and a resync of 48 MiB took 210 to 220 ms. The target of 90%, or 3 points from the floor, is missed. The faults cost 2 to 3 points more than the floor, and the step
 without a fault the other 4.
 
+## On an idle machine
+
+Those totals were noisy and had gaps, so bbd3c4f0 (old) and b8453aaa (new) took turns on an idle VM with 32 AMD EPYC cores and PyTorch 2.16.0.
+Both ran the new scripts: `faults.py` on 18 cores, beside `flaky.py` with 16 faults on 14. Each seed ran once, every run is shown, and every check of the weights passed.
+The cores waited for their host for under 0.6 s in each run, except for 3.7 s in the old commit's seed 63. Later commits changed the training loop and the leader, and were not timed.
+
+    python benchmarks/capped_links/faults.py --parts spareline torchft --buckets 4 --kills 1 --gloo-timeouts 0.75 --seed 61
+    python benchmarks/capped_links/flaky.py --seeds 61
+
+| `faults.py`, seeds 61, 62, 63 | Old | New | torchft |
+|---|---|---|---|
+| Share of plain DDP, % | 87.2, 85.6, 86.3 | 99.4, 99.3, 99.6 | 93.0, 93.3, 93.4 |
+| Plain DDP's step, s | 1.663, 1.660, 1.644 | 1.651, 1.671, 1.654 | as for New |
+| Time for a step's batches, s | 1.906, 1.939, 1.904 | 1.661, 1.683, 1.660 | 1.775, 1.792, 1.770 |
+| Median step, s | 1.751, 1.768, 1.753 | 1.627, 1.626, 1.630 | 1.661, 1.655, 1.663 |
+| Lost against that median, % | 8.1, 8.8, 7.9 | 2.0, 3.4, 1.8 | 6.4, 7.6, 6.0 |
+| Longest step, s | 4.19, 4.17, 4.18 | 1.68, 2.08, 1.82 | 3.57, 4.11, 3.60 |
+| Batches left out | 2, 2, 2 | 3, 3, 2 | 1, 1, 1 |
+| Noticing, ms | 67, 87, 94 | 88, 75, 66 | |
+| The resync, ms | 1,858, 1,725, 1,167 | 1,229, 1,685, 959 | |
+| The eviction's stall, ms | 0, 430, -4 | 11, 462, 1 | |
+| The return's stall, ms | 2,451, 2,397, 2,423 | 32, 18, 193 | |
+
+The target of half of torchft's loss is met in each seed. The first row flatters us, since our median step is 1.4 to 2.7% faster than DDP's, probably by our own pass for clipping and Adam, which a GPU lacks.
+The target also holds against each system's own median step. torchft ran last, mostly after `flaky.py` had ended, so it had the quietest machine.
+
+| `flaky.py`, seeds 61, 62, 63 | Old | New |
+|---|---|---|
+| Share of plain DDP, % | 79.0, 72.2, 79.0 | 90.6, 84.5, 93.6 |
+| The floor, % | 96.6, 94.3, 99.0 | 96.9, 94.3, 99.0 |
+| The floor with trials, % | 95.5, 92.2, 97.9 | 95.9, 92.2, 97.9 |
+| Lost in batches, % | 3.6, 6.2, 3.3 | 3.4, 7.4, 2.8 |
+| In stalls, % | 8.9, 12.5, 8.3 | 3.2, 5.6, 2.1 |
+| In the median step, % | 10.0, 12.1, 10.8 | 3.1, 3.2, 1.7 |
+| Kills that evicted a group | 5, 4, 2 | 5, 5, 3 |
+| Their eviction's mean stall, ms | -6, 42, 0 | 10, 51, 14 |
+| Their return's, ms | 625, 591, 635 | 30, 34, 59 |
+| Pauses that evicted a group | 2, 6, 4 | 2, 6, 3 |
+| Noticing them, ms | 356, 321, 306 | 326, 300, 285 |
+| Their eviction's mean stall, ms | 211, 241, 188 | 614, 365, 181 |
+| Their return's, ms | 665, 676, 541 | 61, 40, 53 |
+
+Seed 62 misses the target of 90%, or 3 points from the floor. The lost batches are within a point of the floor with trials. The largest loss above it is in stalls, and 2.3, 4.0 and 1.0 points
+of those are the steps in which a paused worker is evicted. **That stall has grown in two seeds of three.** We have not traced why.
+
 ## The last sum
 
 The commit that admits a group is of a step whose sum that group lacks. It fetched the sum afterwards, and so began its pass late.
