@@ -47,7 +47,11 @@ impl Run {
         let coordinator_flags = format!("--history history.jsonl {coordinator_flags}");
         let is_new = !dir.join("c0").exists();
         let coordinator = node("coordinator", "c0", &coordinator_flags);
-        let run = Self { dir: dir.to_owned(), hosts: hosts.collect(), coordinator, _port: port };
+        let mut run = Self { dir: dir.to_owned(), hosts: Vec::new(), coordinator, _port: port };
+        // Hosts that are much older than a stopped run's coordinator are taken for the last job's.
+        let log = || fs::read_to_string(dir.join("c0.log")).unwrap();
+        eventually("the coordinator listens", || log().contains("is listening").then_some(()));
+        run.hosts.extend(hosts);
         if is_new {
             output(dir, "init --config run.toml", 0);
         }

@@ -29,7 +29,10 @@ fn with_store(store: &str) -> Cluster {
 
 /// A run that is training, with a checkpoint in its store.
 fn with_a_stored_checkpoint() -> Cluster {
-    let mut cluster = with_store("store");
+    train_and_save(with_store("store"))
+}
+
+fn train_and_save(mut cluster: Cluster) -> Cluster {
     cluster.start(&COORDINATORS);
     cluster.run("init");
     cluster.start(&HOSTS);
@@ -132,7 +135,12 @@ fn a_run_that_lost_every_disk_goes_on_only_from_its_store() {
 /// Every coordinator comes back with a backup that was made after a stop, and the run had gone on
 /// since. No host is left that could say so. Returns what the store holds.
 fn with_old_logs_of_a_stopped_run() -> (Cluster, String) {
-    let mut cluster = with_a_stored_checkpoint();
+    // Otherwise the second job's saves could retire the last checkpoint that the old logs know.
+    let cluster = with_store("store");
+    let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    let config = config.replace("[run]", "[run]\nkeep_last_checkpoints = 100");
+    fs::write(cluster.path("run.toml"), config).unwrap();
+    let mut cluster = train_and_save(cluster);
     let stop = |cluster: &mut Cluster| {
         cluster.run("stop --wait");
         HOSTS.into_iter().for_each(|name| assert_eq!(cluster.exit_code(name), Some(0)));
