@@ -52,3 +52,7 @@ So the median has probably risen because a save's second copy is now spread over
 ## Not done
 
 A count of the objects that lead to full garbage collections ran out of time on a busy machine. Saves, `launch-bound` and `short` are as they were.
+
+## Why Lightning has its hook again
+
+The change to Lightning, commit ce839dd1, was reverted. A reviewer patched clipping into the precision plugin, and then into `LightningModule` itself. Both scripts got wrong weights without an error, because the search for gradient hooks sees only overrides. The gain had not been timed.

@@ -50,13 +50,6 @@ class Adapter:
         """Says that the trainer's `divide_by` corrects no count of tokens that a script reduces."""
         self._loop.checks.warmup.may_count_tokens = False
 
-    def clip_without_logging(self, norm: float | None) -> None:
-        """`Run(clip_norm=...)`, but as no setting of the run. Call it before the loop.
-
-        For a trainer whose existing runs have clipped in a hook, so that their logs have no norm.
-        """
-        self._loop.trainer.update.unlogged_clip_norm = norm
-
     def on_every_host(self, changed: list[str]) -> AbstractContextManager[None]:
         """For hooks that the trainer also runs on a host that has missed their step.
 

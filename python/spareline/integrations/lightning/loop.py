@@ -40,7 +40,6 @@ from spareline.integrations.hooks import (
 from spareline.integrations.inputs import Inputs
 from spareline.integrations.lightning import logs
 from spareline.integrations.lightning.averaging import Average
-from spareline.integrations.lightning.clipping import clips_like_the_run, has_gradient_hooks
 from spareline.integrations.lightning.modes import Modes
 from spareline.integrations.lightning.position import Position
 from spareline.integrations.lightning.support import check_prepared
@@ -159,11 +158,7 @@ class Loop:
             self._call_at_commit("on_train_epoch_start")
         by_norm = trainer.gradient_clip_algorithm in (None, "norm")
         self._clip_norm = (trainer.gradient_clip_val or None) if is_sharded and by_norm else None
-        self._is_hooked = (
-            is_sharded or has_gradient_hooks(trainer) or not clips_like_the_run(trainer)
-        )
-        if self._is_hooked:
-            trainer.optimizers[0].register_step_pre_hook(self._before_update)
+        trainer.optimizers[0].register_step_pre_hook(self._before_update)
         clips_itself = overrides(self._module, LightningModule, "configure_gradient_clipping")
         owners = [self._module, *trainer.callbacks]
         self.run = Run(
@@ -185,9 +180,6 @@ class Loop:
             ),
         }
         settings |= {f"trainer.{it}": partial(attrgetter(it), trainer) for it in _READ_ONCE}
-        if not self._is_hooked:
-            self.run.adapter.clip_without_logging(trainer.gradient_clip_val or None)
-            settings["on_before_optimizer_step"] = partial(has_gradient_hooks, trainer)
         self._inputs = Inputs(self.run, data, settings)
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=-1)
         folder = trainer.default_root_dir
@@ -568,22 +560,17 @@ class Loop:
     def _is_stopping(self) -> bool:
         return bool(self._trainer.should_stop and self._fit._can_stop_early)
 
-    def _begin_commit(self) -> None:
+    def _before_update(self, optimizer: Any, *_: object) -> None:
+        """Calls `on_before_optimizer_step` and clips, now that the gradient is the average."""
         self._logs.discard()
         self._position.before_update(self._progress["step"] + 1)
         if not self.run.is_main:
             self.resign()
-
-    def _before_update(self, optimizer: Any, *_: object) -> None:
-        """Calls `on_before_optimizer_step` and clips, now that the gradient is the average."""
-        self._begin_commit()
         if self._clip_norm is None:
             with self._inputs.unchanged():
                 self._trainer.precision_plugin._after_closure(self._module, optimizer)
 
     def _commit(self, commit: Commit) -> None:
-        if not self._is_hooked:
-            self._begin_commit()
         with self._inputs.unchanged():
             self._advance(commit)
 
