@@ -44,9 +44,9 @@ The dense model's norm moved by 0.02% at most, and its sums by 0.6%.
 - **Four sums** gain a quarter in the tail, for four times the work and larger messages. Rejected.
 - **No measure sees one zeroed tensor** of an average size among a hundred, at any bound that noise passes.
 
-**The signed sum is built, but is not the default yet.** `experiments/gradient_noise/signed_sum.patch` takes it in the kernel that hashes the gradient anyway. For 1,134 tensors that saves 142 launches and an eighth of a pass in each step, and adds none.
+**The signed sum is what hosts report.** A GPU takes it in the kernel that hashes the gradient anyway. For 1,134 tensors that saves 142 launches and an eighth of a pass in each step, and adds none.
 PyTorch's operators cannot do that without a further pass or a launch for each tensor, and a host does not know before its pass whether it will be compared. The changed kernel passes in Triton's interpreter and on the fake GPU, and compiles for an H200.
-It waits for a check on a real GPU. Until then a GPU sums every eighth tensor, and mostly misses a wrong sign, or a wrong batch with the same norm.
+It was held back at first for a check on a real GPU. Meanwhile a GPU summed every eighth tensor, and [mostly missed](bugs/9c8-K16-a-check-misses-a-wrong-sign.md) a wrong sign, or a wrong batch with the same norm.
 The signs must follow a parameter's place and not the list of those that have a gradient, because noise can leave an expert without a token.
 
 ## The wrong guess: 1% is enough

@@ -10,6 +10,9 @@ import pytest
 import torch
 
 from conftest import NEEDS_GPU
+from spareline.gradients.bucketing import Bucketing
+from spareline.gradients.fingerprint import inspect
+from spareline.gradients.gradient import Offer
 from spareline.state import device_digest, digest
 from spareline.tensors import as_bytes
 
@@ -27,7 +30,14 @@ def assert_agrees_with_the_native_code(way, device: str) -> None:
         runs.append((key, as_bytes(tensor.to(device)[1:]).view(digest._WORDS[width])))
     expected = digest.of_tensors({name: tensor[1:] for name, tensor in tensors.items()})
     assert int(way(runs)()) % digest.MODULUS == expected
-    assert int(way(runs, True)()) == int(device_digest.with_torch(runs, True)()) != int(way(runs)())
+
+
+def assert_hashes_like_torch(device: str) -> None:
+    sizes = [[1, 0, 5000, 2 * device_digest._TILE_WORDS + 3], [], [7]]
+    lists = [[torch.randint(-9, 9, (it,), device=device).float() for it in each] for each in sizes]
+    ways = device_digest.hash_with_kernel, device_digest.hash_with_torch
+    found, expected = ([it.tolist() for it in way(lists, torch.device(device))] for way in ways)
+    assert found == expected and found[1] != sum(it.sum() for each in lists for it in each)
 
 
 def test_torch(device, monkeypatch):
@@ -38,6 +48,26 @@ def test_torch(device, monkeypatch):
 @NEEDS_GPU
 def test_the_kernel_on_cuda():
     assert_agrees_with_the_native_code(device_digest.with_kernel, "cuda")
+    assert_hashes_like_torch("cuda")
+
+
+def test_the_sums_of_two_gradients_are_about_as_far_apart_as_they_are(device):
+    """A difference counts in whichever tensor it is, and even if its elements add up to nothing."""
+    cut = Bucketing([torch.zeros(100, device=device) for _ in range(40)])
+
+    def moments_of(tensors: list) -> list[float]:
+        offers = [Offer([tensors[each] for each in it.members], None) for it in cut.buckets]
+        return inspect(cut, offers, torch.device(device))[1].tolist()
+
+    moments = []
+    for nth in range(40):
+        tensors = [torch.zeros(100, device=device) for _ in range(40)]
+        tensors[nth][:50], tensors[nth][50:] = 1, -1
+        moments.append(moments_of(tensors))
+        # A parameter that the pass has not reached changes nobody's signs.
+        assert moments_of([it if it is tensors[nth] else None for it in tensors]) == moments[-1]
+    assert all(squares == 100 for squares, _ in moments)
+    assert 7 < (sum(signed**2 for _, signed in moments) / 40) ** 0.5 < 14
 
 
 @pytest.mark.skipif(find_spec("triton") is None, reason="there is no Triton")
@@ -77,3 +107,4 @@ if __name__ == "__main__":
     torch.Tensor.pin_memory = lambda tensor: tensor
     torch.cuda.device = nullcontext
     assert_agrees_with_the_native_code(device_digest.with_kernel, "cpu")
+    assert_hashes_like_torch("cpu")

@@ -44,10 +44,11 @@ class Meter(TorchDispatchMode):
                 self.moved_bytes += 4 * size_of(arguments[0])
         return result
 
-    def hash_each(self, lists, device) -> torch.Tensor:
+    def hash_each(self, lists, device) -> tuple[torch.Tensor, torch.Tensor]:
         """In place of a Triton kernel, which is no operator."""
         self.moved_bytes += size_of(lists)
-        return torch.zeros(len(lists), dtype=torch.int64, device=device)
+        hashes = torch.zeros(len(lists), dtype=torch.int64, device=device)
+        return hashes, hashes.new_zeros((), dtype=torch.float64)
 
 
 def cost_of(kind, groups: int, monkeypatch, *, is_sharded: bool = False) -> tuple[float, int]:
@@ -64,7 +65,7 @@ def cost_of(kind, groups: int, monkeypatch, *, is_sharded: bool = False) -> tupl
     with meter:
         for index, offer in enumerate(offers):
             reduction.send(index, [offer], is_guess=True)
-        inspect(cut, offers, device, step=1)
+        inspect(cut, offers, device)
     return meter.moved_bytes / cut.size_bytes, meter.calls
 
 

@@ -93,7 +93,8 @@ pub struct Check {
 pub struct Summary {
     /// The sum of the squares of all elements.
     pub norm_squared: f64,
-    /// The sum of all elements. It shows errors that hardly change the norm, such as wrong signs.
+    /// The sum of all elements, each with a fixed pseudo-random sign. It shows errors that hardly change
+    /// the norm, such as wrong signs or another batch.
     pub sum: f64,
     /// A hash of all bits, or 0 if the trainer has none. Machines are not compared by it, because
     /// kernels are noisy. It shows whether a replay has computed the very same gradient.

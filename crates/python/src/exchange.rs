@@ -76,7 +76,7 @@ pub fn fingerprints(buckets: &[Vec<Source>], slice_bytes: usize) -> (Vec<u64>, S
     let mut results = spread(size_bytes, all, |(bucket, (offset, piece))| {
         let summary = vectorized(
             #[inline(always)]
-            || summarize(piece),
+            || summarize(piece, offset as u32),
         );
         (bucket, offset, hash_of(offset, piece), summary)
     });

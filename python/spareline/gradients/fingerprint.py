@@ -16,20 +16,21 @@ from spareline.gradients.bucketing import Bucketing
 from spareline.gradients.gradient import Offer
 from spareline.state import device_digest
 
-_SUMMED_ONE_IN = 8
-
 
 def fingerprint(bucketing: Bucketing, index: int, offer: Offer, device: torch.device) -> Tensor:
     """One int64 on the device. It does not wait for a GPU."""
     if device.type == "cpu":
         return _on_cpu(bucketing, [[sources_of(bucketing, index, offer)]])[0][0]
-    return device_digest.hash_each([offer.as_floats()], device)[0]
+    return device_digest.hash_each([_in_their_places(offer, device)], device)[0][0]
 
 
 def inspect(
-    bucketing: Bucketing, offers: Sequence[Offer], device: torch.device, step: int
+    bucketing: Bucketing, offers: Sequence[Offer], device: torch.device
 ) -> tuple[Tensor, Tensor]:
-    """The `fingerprint` of each bucket, and the squared norm and the sum of all elements."""
+    """The `fingerprint` of each bucket, and the squared norm and the signed sum of all elements.
+
+    Each element has a fixed pseudo-random sign, so two sums are about as far apart as the tensors.
+    """
     # One call is much the cheapest. But copies take memory, so they are made bucket by bucket.
     numbered = list(enumerate(offers))
     calls = [numbered] if all(each.is_plain for each in offers) else [[it] for it in numbered]
@@ -41,12 +42,15 @@ def inspect(
     is_wide = torch.float64 in set(map(attrgetter("dtype"), tensors))
     dtype = torch.float64 if is_wide else torch.float32
     norms = torch.stack(torch_compat.foreach_norm(tensors, 2, dtype=dtype)).double()
-    # No single kernel sums many tensors, so each step takes another few of them.
-    summed = tensors[step % min(len(tensors), _SUMMED_ONE_IN) :: _SUMMED_ONE_IN]
-    sums = torch.stack([each.sum(dtype=torch.float32) for each in summed])
-    moments = torch.stack([norms.square().sum(), sums.double().sum()])
-    lists = ([offer.as_floats() for _, offer in call] for call in calls)
-    return torch.cat([device_digest.hash_each(each, device) for each in lists]), moments
+    lists = ([_in_their_places(offer, device) for _, offer in call] for call in calls)
+    hashes, sums = zip(*(device_digest.hash_each(each, device) for each in lists), strict=True)
+    return torch.cat(hashes), torch.stack([norms.square().sum(), torch.stack(sums).sum()])
+
+
+def _in_their_places(offer: Offer, device: torch.device) -> list[Tensor]:
+    """Noise may leave an expert without a token, which must not change the signs of the others."""
+    floats, nothing = iter(offer.as_floats()), torch.empty(0, dtype=torch.float32, device=device)
+    return [next(floats) if is_reached else nothing for is_reached in offer.reached]
 
 
 def sources_of(bucketing: Bucketing, index: int, offer: Offer) -> _native.Sources:

@@ -17,6 +17,7 @@ from spareline import torch_compat
 Run = tuple[int, Tensor]
 #: Queues the digest on the current stream. The result is one int64, which wraps.
 Launch = Callable[[], Tensor]
+_Lists = Sequence[Sequence[Tensor]]
 
 # What one block of the kernel's threads reads. A gigabyte makes enough tiles to fill any GPU.
 _TILE_WORDS = 1 << 15
@@ -33,30 +34,45 @@ def prepare(runs: Sequence[Run]) -> Launch:
     return (with_kernel if _has_kernel(runs[0][1].device) else with_torch)(runs)
 
 
-def hash_each(lists: Sequence[Sequence[Tensor]], device: torch.device) -> Tensor:
-    """Queues one int64 for each list of contiguous float32 tensors.
+def hash_each(lists: _Lists, device: torch.device) -> tuple[Tensor, Tensor]:
+    """Queues one int64 for each list of contiguous float32 tensors, and the signed sum of them all.
 
-    The digest is *scrambled*: each weight is hashed first, so regular edits cannot cancel out.
+    The digest is *scrambled*: each weight is hashed first, so regular edits cannot cancel out. One
+    bit of that hash is the sign with which the element goes into the sum, which is a float64.
     """
-    keys = [np.arange(len(each)) << 40 | 1 for each in lists]
-    # Triton would compile the kernel a second time for a total that is not aligned to 16 bytes.
+    return (hash_with_kernel if _has_kernel(device) else hash_with_torch)(lists, device)
+
+
+def hash_with_kernel(lists: _Lists, device: torch.device) -> tuple[Tensor, Tensor]:
+    keys = np.concatenate([_keys(each) for each in lists])
+    tiles, counts = _tiles(keys, list(chain.from_iterable(lists)), device)
+    # Triton would compile the kernel a second time for a result that is not aligned to 16 bytes.
     totals = torch.zeros((len(lists), 2), dtype=torch.int64, device=device)[:, 0]
-    if not _has_kernel(device):
-        for total, own_keys, tensors in zip(totals, keys, lists, strict=True):
-            words = (each.view(-1).view(torch.int32) for each in tensors)
-            if runs := list(zip(own_keys.tolist(), words, strict=True)):
-                total.copy_(with_torch(runs, scrambled=True)())
-        return totals
-    tiles, counts = _tiles(np.concatenate(keys), list(chain.from_iterable(lists)), device)
+    sums = torch.empty((len(tiles), 4), dtype=torch.float32, device=device)[:, 0]
     firsts = list(accumulate(map(len, lists), initial=0))
     lengths = np.diff(np.append(0, counts.cumsum())[firsts]).tolist()
     with torch.cuda.device(device):
-        for total, own_tiles in zip(totals, tiles.split(lengths), strict=True):
-            _add_tiles(own_tiles, total, scrambled=True)
-    return totals
+        for each in zip(tiles.split(lengths), totals, sums.split(lengths), strict=True):
+            _add_tiles(*each)
+    return totals, sums.sum(dtype=torch.float64)
 
 
-def with_kernel(runs: Sequence[Run], scrambled: bool = False) -> Launch:
+def hash_with_torch(lists: _Lists, device: torch.device) -> tuple[Tensor, Tensor]:
+    totals = torch.zeros(len(lists), dtype=torch.int64, device=device)
+    signed = torch.zeros((), dtype=torch.float64, device=device)
+    for total, tensors in zip(totals, lists, strict=True):
+        words = (each.view(-1).view(torch.int32) for each in tensors)
+        for batch in _batches(list(zip(_keys(tensors).tolist(), words, strict=True))):
+            joined, weights = _joined(batch, device)
+            weights *= _MULTIPLIER
+            weights = (weights ^ (weights >> 29)) * _MULTIPLIER
+            weights = (weights ^ (weights >> 32)) | 1
+            signed += (weights.int() & -(1 << 31) ^ joined).view(torch.float32).sum()
+            total += weights.mul_(joined).sum()
+    return totals, signed
+
+
+def with_kernel(runs: Sequence[Run]) -> Launch:
     """One launch that reads each word once, however many tensors there are."""
     device, keys = runs[0][1].device, np.array([_signed(key) for key, _ in runs], np.int64)
     tiles, _ = _tiles(keys, [words for _, words in runs], device)
@@ -64,37 +80,43 @@ def with_kernel(runs: Sequence[Run], scrambled: bool = False) -> Launch:
     def launch(_keep_alive: Sequence[Run] = runs) -> Tensor:
         total = torch.zeros((), dtype=torch.int64, device=device)
         with torch.cuda.device(device):
-            _add_tiles(tiles, total, scrambled)
+            _add_tiles(tiles, total)
         return total
 
     return launch
 
 
-def with_torch(runs: Sequence[Run], scrambled: bool = False) -> Launch:
+def with_torch(runs: Sequence[Run]) -> Launch:
     """The same from torch's own operations, which need no compiler but move many more bytes."""
-    return partial(_add_batches, list(_batches(runs)), runs[0][1].device, scrambled)
+    return partial(_add_batches, list(_batches(runs)), runs[0][1].device)
 
 
 @cache
 def _has_kernel(device: torch.device) -> bool:
+    def probe(digest: Callable[..., Launch], hash: Callable[..., tuple[Tensor, ...]]) -> list[int]:
+        words = torch.arange(-9, 5, device=device).to(torch.int32)
+        return [int(it) for it in (digest([(3, words)])(), *hash([[words.float()]], device))]
+
     # Triton comes with PyTorch on Linux, but needs a C compiler and a GPU that it knows.
-    probe = [(3, torch.arange(-9, 5, device=device).to(torch.int32))]
     try:
-        found = [int(with_kernel(probe, scrambled)()) for scrambled in (False, True)]
+        found = probe(with_kernel, hash_with_kernel)
     except Exception as error:
         _log.warning("digests will be slow, as Triton does not work here: %s", error)
         return False
-    expected = [int(with_torch(probe, scrambled)()) for scrambled in (False, True)]
-    assert found == expected, "the kernel gives a wrong digest"
+    assert found == probe(with_torch, hash_with_torch), "the kernel gives a wrong digest"
     return True
 
 
-def _add_tiles(tiles: Tensor, total: Tensor, scrambled: bool) -> None:
+def _keys(tensors: Sequence[Tensor]) -> NDArray[np.int64]:
+    return np.arange(len(tensors)) << 40 | 1
+
+
+def _add_tiles(tiles: Tensor, total: Tensor, sums: Tensor | None = None) -> None:
     from spareline.state.digest_kernel import add_tiles
 
     if count := tiles.shape[0]:
-        # There are no floats, but Triton 3.9 warns unless it is told.
-        add_tiles[(count,)](tiles, total, scrambled, enable_fp_fusion=False)
+        # No float is multiplied, but Triton 3.9 warns unless it is told.
+        add_tiles[(count,)](tiles, total, sums, enable_fp_fusion=False)
 
 
 def _tiles(
@@ -134,22 +156,24 @@ def _batches(runs: Sequence[Run]) -> Iterator[list[Run]]:
         yield batch
 
 
-def _add_batches(batches: list[list[Run]], device: torch.device, scrambled: bool) -> Tensor:
+def _add_batches(batches: list[list[Run]], device: torch.device) -> Tensor:
     total = torch.zeros((), dtype=torch.int64, device=device)
     for batch in batches:
-        joined = torch.cat([words for _, words in batch]) if len(batch) > 1 else batch[0][1]
-        weights = torch.arange(0, 2 * len(joined), 2, device=device)
-        shifts, start = [], 0
-        for key, words in batch:
-            shifts.append(_signed(key - 2 * start))
-            start += len(words)
-        torch_compat.foreach_add_(weights.split([len(words) for _, words in batch]), shifts)
-        if scrambled:
-            weights *= _MULTIPLIER
-            weights = (weights ^ (weights >> 29)) * _MULTIPLIER
-            weights = (weights ^ (weights >> 32)) | 1
+        joined, weights = _joined(batch, device)
         total += weights.mul_(joined).sum()
     return total
+
+
+def _joined(batch: list[Run], device: torch.device) -> tuple[Tensor, Tensor]:
+    """All words of the runs, and the weight of each."""
+    joined = torch.cat([words for _, words in batch]) if len(batch) > 1 else batch[0][1]
+    weights = torch.arange(0, 2 * len(joined), 2, device=device)
+    shifts, start = [], 0
+    for key, words in batch:
+        shifts.append(_signed(key - 2 * start))
+        start += len(words)
+    torch_compat.foreach_add_(weights.split([len(words) for _, words in batch]), shifts)
+    return joined, weights
 
 
 def _signed(value: int) -> int:

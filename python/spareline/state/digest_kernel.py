@@ -9,30 +9,46 @@ _MULTIPLIER = tl.constexpr(0x5851F42D4C957F2D)
 
 
 @triton.jit
-def add_tiles(tiles, total, scrambled: tl.constexpr):
-    """Adds the digest of one tile to `total`. Integers add up the same in any order."""
-    tile = tiles + 4 * tl.program_id(0).to(tl.int64)
-    address, words = tl.load(tile), tl.load(tile + 1).to(tl.int32)
-    width, key = tl.load(tile + 2), tl.load(tile + 3)
-    if width == 4:
-        digest = _weighted_sum(address.to(tl.pointer_type(tl.int32)), words, key, scrambled)
+def add_tiles(tiles, total, sums):
+    """Adds the digest of one tile to `total`. Integers add up the same in any order.
+
+    With `sums` the words are float32, the digest is scrambled, and the tile's signed sum is stored.
+    """
+    row = 4 * tl.program_id(0).to(tl.int64)
+    address, words = tl.load(tiles + row), tl.load(tiles + row + 1).to(tl.int32)
+    width, key = tl.load(tiles + row + 2), tl.load(tiles + row + 3)
+    if sums is not None:
+        digest, signed = _scrambled_sums(address.to(tl.pointer_type(tl.int32)), words, key)
+        tl.store(sums + row, signed)
+    elif width == 4:
+        digest = _weighted_sum(address.to(tl.pointer_type(tl.int32)), words, key)
     elif width == 2:
-        digest = _weighted_sum(address.to(tl.pointer_type(tl.int16)), words, key, scrambled)
+        digest = _weighted_sum(address.to(tl.pointer_type(tl.int16)), words, key)
     else:
-        digest = _weighted_sum(address.to(tl.pointer_type(tl.int8)), words, key, scrambled)
+        digest = _weighted_sum(address.to(tl.pointer_type(tl.int8)), words, key)
     tl.atomic_add(total, digest, sem="relaxed")
 
 
 @triton.jit
-def _weighted_sum(first, words, key, scrambled: tl.constexpr):
+def _weighted_sum(first, words, key):
     sums = tl.zeros([_ROW_WORDS], tl.int64)
     for start in range(0, words, _ROW_WORDS):
         index = start + tl.arange(0, _ROW_WORDS)
         row = tl.load(first + index, mask=index < words, other=0)
-        weights = key + 2 * index
-        if scrambled:
-            weights *= _MULTIPLIER
-            weights = (weights ^ (weights >> 29)) * _MULTIPLIER
-            weights = (weights ^ (weights >> 32)) | 1
-        sums += row.to(tl.int64) * weights
+        sums += row.to(tl.int64) * (key + 2 * index)
     return tl.sum(sums)
+
+
+@triton.jit
+def _scrambled_sums(first, words, key):
+    sums, signed = tl.zeros([_ROW_WORDS], tl.int64), tl.zeros([_ROW_WORDS], tl.float32)
+    for start in range(0, words, _ROW_WORDS):
+        index = start + tl.arange(0, _ROW_WORDS)
+        row = tl.load(first + index, mask=index < words, other=0)
+        weights = (key + 2 * index) * _MULTIPLIER
+        weights = (weights ^ (weights >> 29)) * _MULTIPLIER
+        weights = (weights ^ (weights >> 32)) | 1
+        sums += row.to(tl.int64) * weights
+        floats = row.to(tl.float32, bitcast=True)
+        signed += tl.where(weights.to(tl.int32) < 0, -floats, floats)
+    return tl.sum(sums), tl.sum(signed)

@@ -51,9 +51,10 @@ def install() -> None:
     def sleep(cycles: int) -> None:
         _library.fakegpu_sleep(stream(), ctypes.c_long(cycles // _CYCLES_PER_US))
 
-    def add_tiles(tiles, total, scrambled, **_) -> None:
+    def add_tiles(tiles, total, sums, **_) -> None:
         first, result = ctypes.c_void_p(tiles.data_ptr()), ctypes.c_void_p(total.data_ptr())
-        _library.fakegpu_digest(stream(), first, ctypes.c_long(len(tiles)), result, bool(scrambled))
+        signed = ctypes.c_void_p(None if sums is None else sums.data_ptr())
+        _library.fakegpu_digest(stream(), first, ctypes.c_long(len(tiles)), result, signed)
 
     class Kernel:
         def __getitem__(self, grid):

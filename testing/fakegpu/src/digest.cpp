@@ -30,14 +30,20 @@ int64_t element(const Tile& tile, int64_t index) {
 }  // namespace
 
 extern "C" void fakegpu_digest(cudaStream_t stream, const Tile* tiles, long count, uint64_t* total,
-                               bool is_scrambled) {
+                               float* sums) {
   cudaLaunchKernel(nullptr, {}, {}, nullptr, 0, stream);
   fakegpu::enqueue(fakegpu::stream_of(stream), [=] {
     for (const Tile* tile = tiles; tile < tiles + count; tile++) {
+      double sum = 0;
       for (int64_t index = 0; index < tile->length; index++) {
-        const uint64_t weight = tile->first_weight + 2 * index;
-        *total += (is_scrambled ? scramble(weight) : weight) * element(*tile, index);
+        uint64_t weight = tile->first_weight + 2 * index;
+        if (sums) {
+          weight = scramble(weight);
+          sum += (int32_t(weight) < 0 ? -1 : 1) * static_cast<const float*>(tile->address)[index];
+        }
+        *total += weight * element(*tile, index);
       }
+      if (sums) sums[4 * (tile - tiles)] = sum;
     }
   });
 }

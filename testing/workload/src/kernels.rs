@@ -84,7 +84,7 @@ pub fn part(p: &[f32], target: Noise, batch: Noise, out: &mut [Word]) -> f32 {
 /// Summarizes a run of a gradient. A NaN or an infinity in it shows in the result.
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 pub fn summarize(run: &[Word]) -> Summary {
-    spareline_host::summarize(run.as_flattened())
+    spareline_host::summarize(run.as_flattened(), 0)
 }
 
 /// One step of the optimizer with the sum of `count` parts, on a run that begins at the parameter

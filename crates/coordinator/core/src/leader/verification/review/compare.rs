@@ -11,10 +11,11 @@ pub const RESULTS_MAX: usize = 3;
 /// A result is called wrong only if it is this many times further off than two others are apart.
 /// Otherwise, noise that is close to the tolerance would convict a healthy machine.
 pub const MARGIN: f64 = 10.0;
-/// Noise moves the sum of a gradient's elements more than its norm, and one rank more than all together.
-/// Unless the kernels are exact, those two may therefore be this many times further off.
-/// `journal/declared-noise.md` has the measurements.
-const SLACK: f64 = 3.0;
+/// Noise moves one rank's norm more than that of all together. Unless the kernels are exact, it may
+/// therefore be this many times further off. `journal/declared-noise.md` has the measurements.
+const RANK_SLACK: f64 = 3.0;
+/// The same for the signed sum, which shows the noise that a norm hides.
+const SUM_SLACK: f64 = 4.0;
 
 /// What one group made of one batch.
 #[derive(Clone, Debug)]
@@ -52,7 +53,7 @@ impl GroupResult {
             let Some((own, right)) = own.summary().zip(right.summary()) else {
                 return f64::INFINITY;
             };
-            let (size, slack) = whole.map_or((Size::of(right), 1.0), |it| (it, SLACK));
+            let (size, slack) = whole.map_or((Size::of(right), 1.0), |it| (it, SUM_SLACK));
             share(own.norm_squared.sqrt() - right.norm_squared.sqrt(), size.norm)
                 .max(share(own.sum - right.sum, size.sum * slack))
         })
@@ -70,7 +71,7 @@ impl GroupResult {
         // One rank of hundreds would be lost in that. A small one is measured by the typical size.
         let typical = right.norm().unwrap_or(0.0) / (right.ranks.len() as f64).sqrt();
         let alone = self.rank_norms().zip(right.rank_norms());
-        alone.map(|(a, b)| share(a - b, b.max(typical) * SLACK)).fold(together, f64::max)
+        alone.map(|(a, b)| share(a - b, b.max(typical) * RANK_SLACK)).fold(together, f64::max)
     }
 
     fn rank_norms(&self) -> impl Iterator<Item = f64> {
