@@ -450,6 +450,12 @@ def test_a_sharded_model_may_gather_only_what_leaves_its_output_alone(cluster: C
     assert ("depends on the batches of other ranks" in cluster.output()) == (use == "negatives")
 
 
+def test_a_python_that_was_built_against_an_old_glibc_trains(cluster: Cluster):
+    cluster.launch("--groups 1 --coordinators 1", world_script.__file__, "conda")
+    cluster.finish()
+    assert len(cluster.log()) == world_script.EPOCHS * len(DATA) // world_script.BATCH_SIZE
+
+
 def test_a_sum_over_one_group_that_is_divided_by_all_ranks_is_refused(cluster: Cluster):
     options = "--groups 2 --hosts-per-group 2 --coordinators 1"
     cluster.launch(options, world_script.__file__, "replicated")

@@ -1,5 +1,6 @@
 """A DDP script's arithmetic on its world size, ported as the guide says."""
 
+import os
 import sys
 
 import torch
@@ -35,6 +36,8 @@ def build(world_size: int, rank: int):
 
 
 def main() -> None:
+    if "conda" in sys.argv:
+        del os.memfd_create
     if "sharded" in sys.argv or "replicated" in sys.argv:
         spareline.init_process_group("gloo")
     elif "torchrun" in sys.argv:

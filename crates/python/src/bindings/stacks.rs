@@ -2,8 +2,8 @@
 
 use std::{
     fs::File,
-    io::{Read, Seek},
-    os::fd::FromRawFd,
+    io::{self, Read, Seek},
+    os::fd::AsRawFd,
     sync::{
         OnceLock,
         atomic::{AtomicU64, Ordering},
@@ -14,13 +14,14 @@ use std::{
 };
 
 use pyo3::prelude::*;
+use rustix::fs::{MemfdFlags, memfd_create};
 use spareline_host::Stacks;
 
 /// Python code lets go of the GIL every 5 ms, so one that keeps it for this long is stuck in C.
 const GIL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The file in memory to which `faulthandler` writes.
-static DUMP: OnceLock<(File, i32)> = OnceLock::new();
+static DUMP: OnceLock<File> = OnceLock::new();
 static TRAINER_THREAD: AtomicU64 = AtomicU64::new(0);
 
 fn signal() -> i32 {
@@ -32,10 +33,11 @@ pub fn prepare(py: Python<'_>) -> PyResult<()> {
     TRAINER_THREAD
         .store(py.import("threading")?.call_method0("get_ident")?.extract()?, Ordering::Relaxed);
     if DUMP.get().is_none() {
-        let fd = py.import("os")?.call_method1("memfd_create", ("spareline-stacks",))?.extract()?;
-        py.import("faulthandler")?.call_method1("register", (signal(), fd))?;
-        // SAFETY: the descriptor is new, and nothing else closes it.
-        let _ = DUMP.set((unsafe { File::from_raw_fd(fd) }, fd));
+        // Python has this call only if it was built against a recent glibc, which conda's is not.
+        let file =
+            memfd_create("spareline-stacks", MemfdFlags::CLOEXEC).map_err(io::Error::from)?;
+        py.import("faulthandler")?.call_method1("register", (signal(), file.as_raw_fd()))?;
+        let _ = DUMP.set(file.into());
     }
     Ok(())
 }
@@ -43,8 +45,8 @@ pub fn prepare(py: Python<'_>) -> PyResult<()> {
 /// Reading a frame that its thread is just leaving can crash the process. So this holds the GIL,
 /// and does without it only if the thread that has it runs no Python either.
 pub fn read() -> Option<Stacks> {
-    let (file, fd) = DUMP.get()?;
-    let (mut file, (attached, has_attached)) = (file, mpsc::sync_channel(0));
+    let mut file = DUMP.get()?;
+    let (fd, (attached, has_attached)) = (file.as_raw_fd(), mpsc::sync_channel(0));
     file.set_len(0).and_then(|()| file.rewind()).ok()?;
     let dump = move |py: Python<'_>| {
         attached.send(()).ok()?;
