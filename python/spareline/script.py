@@ -1,15 +1,21 @@
 """Tells the training script's own modules from the libraries that it uses."""
 
+import ast
+import logging
 import sys
 import sysconfig
-from contextlib import suppress
 from functools import cache
+from importlib.util import decode_source
 from pathlib import Path
+
+from spareline import launcher
 
 # The launchers have a `sitecustomize`.
 _NOT_THE_SCRIPTS = ("spareline", "sitecustomize")
 _LIBRARY_FOLDERS = {"site-packages", "dist-packages"}
 _STANDARD_LIBRARY = Path(sysconfig.get_path("stdlib"))
+
+_log = logging.getLogger(__name__)
 
 
 def source_file(module: str | None) -> Path | None:
@@ -37,9 +43,27 @@ def sources() -> dict[Path, str]:
     """The text of each of the script's own modules that has been imported."""
     texts = {}
     for file in filter(None, map(source_file, list(sys.modules))):
-        with suppress(OSError, ValueError):
-            texts[file] = file.read_text()
+        try:
+            if file.suffix != ".so":
+                texts[file] = decode_source(file.read_bytes())
+        except (OSError, SyntaxError, ValueError) as error:
+            _warn_of_unchecked(file, str(error))
     return texts
+
+
+def parse(file: Path, source: str) -> ast.Module:
+    """An empty module if the text is no Python, as after an edit since its import."""
+    try:
+        return ast.parse(source)
+    except (SyntaxError, ValueError) as error:
+        _warn_of_unchecked(file, str(error))
+        return ast.parse("")
+
+
+@cache
+def _warn_of_unchecked(file: Path, why: str) -> None:
+    _log.warning("%s", text := f"the checks of the script's source cannot read {file}: {why}")
+    launcher.report({"warning": text})
 
 
 def is_scripts_own(module: str | None) -> bool:

@@ -1,5 +1,8 @@
 """An unsharded script of several groups cannot take its world of one for the whole run."""
 
+import sys
+from importlib import import_module
+
 import pytest
 import torch
 
@@ -58,3 +61,39 @@ def test_a_read_of_the_world_size_is_refused(build, source: str):
 )
 def test_a_read_that_decides_only_whether_to_shard_is_allowed(build, source: str):
     build(source)
+
+
+@pytest.fixture
+def build_from_file(monkeypatch, tmp_path):
+    def build(content: bytes, *, then: bytes | None = None) -> None:
+        (file := tmp_path / "saved_script.py").write_bytes(content)
+        monkeypatch.setenv("SPARELINE_GROUPS", "2")
+        monkeypatch.syspath_prepend(tmp_path)
+        import_module(file.stem)
+        file.write_bytes(then or content)
+        model = torch.nn.Linear(4, 2)
+        spareline.Run(model, torch.optim.SGD(model.parameters()))
+
+    yield build
+    del sys.modules["saved_script"]
+
+
+@pytest.mark.parametrize(
+    ("encoding", "head"), [("utf-8-sig", ""), ("latin-1", "# coding: latin-1")]
+)
+@pytest.mark.parametrize(
+    ("read", "cause"),
+    [(SIZE, "reads the world size"), ("int(os.environ['LOCAL_RANK'])", "computes with LOCAL_RANK")],
+)
+def test_a_source_is_read_in_any_encoding_that_python_runs(
+    build_from_file, encoding: str, head: str, read: str, cause: str
+):
+    text = f"{head}\r\ndef rate():  # Größe\r\n    return 0.1 * {read}\r\n"
+    with pytest.raises(BadInputError, match=f"in line 3 of .* {cause}"):
+        build_from_file(text.encode(encoding))
+
+
+@pytest.mark.parametrize("then", [b"world_size = (", b"\xff"])
+def test_a_source_that_cannot_be_read_is_named(build_from_file, caplog, then: bytes):
+    build_from_file(b"", then=then)
+    assert "cannot read" in caplog.text and "saved_script.py" in caplog.text

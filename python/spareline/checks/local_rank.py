@@ -11,7 +11,7 @@ send tensors to another host's GPU. So this check reads the script's source.
 import ast
 import re
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from pathlib import Path
 
 from spareline import script
 from spareline.heuristics import Check
@@ -28,9 +28,9 @@ def reads_local_rank() -> bool:
 def check_local_rank() -> None:
     sources = script.sources()
     # A helper often leaves the number in an attribute, such as `args.local_rank`, for other files.
-    shared = {name for it in sources.values() for name in _names(_parse(it, ()), ()) if "." in name}
+    shared = {name for it in sources.items() for name in _names(_parse(*it, ()), ()) if "." in name}
     for file, source in sources.items():
-        tree = _parse(source, shared)
+        tree = _parse(file, source, shared)
         uses = list(_uses_as_a_rank(tree, _names(tree, shared)))
         if uses:
             Check.LOCAL_RANK.refuse(
@@ -42,12 +42,10 @@ def check_local_rank() -> None:
             )
 
 
-def _parse(source: str, names: Iterable[str]) -> ast.Module:
+def _parse(file: Path, source: str, names: Iterable[str]) -> ast.Module:
     """An empty module, unless the source mentions the variable or one of these names."""
-    with suppress(SyntaxError, ValueError):
-        if any(name in source for name in ("LOCAL_RANK", *names)):
-            return ast.parse(source)
-    return ast.parse("")
+    is_mentioned = any(name in source for name in ("LOCAL_RANK", *names))
+    return script.parse(file, source if is_mentioned else "")
 
 
 def _names(tree: ast.Module, known: Iterable[str]) -> set[str]:

@@ -94,14 +94,13 @@ def _list_writes() -> str:
 def _find_writes() -> list[str]:
     found = []
     for file, source in script.sources().items():
-        with suppress(SyntaxError, ValueError):
-            targets = sorted(_targets(ast.parse(source)), key=lambda it: it.lineno)
-            named = ((ast.unparse(each), each.lineno) for each in targets)
-            found += [
-                f"`{text}` in line {line} of {file.name}"
-                for text, line in named
-                if re.search(_UNTRACKED, text) and ".grad." not in text
-            ]
+        targets = sorted(_targets(script.parse(file, source)), key=lambda it: it.lineno)
+        named = ((ast.unparse(each), each.lineno) for each in targets)
+        found += [
+            f"`{text}` in line {line} of {file.name}"
+            for text, line in named
+            if re.search(_UNTRACKED, text) and ".grad." not in text
+        ]
     return found
 
 

@@ -7,7 +7,6 @@ That happens before the `Run` is built, so this check reads the script's source.
 
 import ast
 from collections.abc import Iterator
-from contextlib import suppress
 from itertools import islice
 
 import torch.distributed as dist
@@ -26,11 +25,11 @@ def check_world_size() -> None:
     groups = world.known_groups()
     if groups is None or groups == 1 or replica_group.current() is not None:
         return
-    sources = {}
-    for file, text in script.sources().items():
-        with suppress(SyntaxError, ValueError):
-            if any(word in text.lower() for word in _WORDS):
-                sources[file] = _Source(ast.parse(text))
+    sources = {
+        file: _Source(script.parse(file, text))
+        for file, text in script.sources().items()
+        if any(word in text.lower() for word in _WORDS)
+    }
     nodes = [node for each in sources.values() for node in each.parents]
     if world.has_told_size() or any(_called(it) == "data_parallel_size" for it in nodes):
         return
