@@ -16,7 +16,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
-from torch.utils.data import DataLoader, IterableDataset
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
+from torchdata import nodes
 from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
 
@@ -106,6 +107,27 @@ def test_a_new_host_goes_on_with_the_same_batches(kind: str, groups: int, tmp_pa
             # A step is redone, some are skipped, and then a restore goes back to the beginning.
             for batch in [steps, steps, *range(steps + 3, steps + 20), 2]:
                 assert new.load(1, batch).tolist() == expected[batch][1].tolist()
+
+
+@pytest.mark.parametrize(("microbatches", "samples"), [(None, 256), (2, 512), (3, 776)])
+def test_a_seek_from_the_end_of_an_epoch_repeats_no_epoch(microbatches: int | None, samples: int):
+    """This loader resumes such a state with its next epoch. With 776, one ends within a batch."""
+
+    def build(shard: StreamShard) -> nodes.Loader:
+        sampler = DistributedSampler(range(samples), shard.count, shard.index)
+        indices = nodes.SamplerWrapper(sampler, initial_epoch=shard.epoch)
+        return nodes.Loader(nodes.Batcher(indices, 4))
+
+    stream = Stream(build, epochs=3, microbatches=microbatches)
+    steps = 3 * samples // 8 // (microbatches or 1)
+    with closing(Host(stream, 2)) as steady, closing(Host(stream, 2)) as earlier:
+        expected = [batches[1] for batches in steady.train(steps)]
+        earlier.train(41)
+    assert earlier.points.of(1).batch == 32 and earlier.points.of(1).is_direct
+    with closing(Host(stream, 2, earlier)) as new:
+        assert [new.load(1, batch) for batch in range(41, steps)] == expected[41:]
+        with pytest.raises(EndOfStream):
+            new.load(1, steps)
 
 
 @pytest.mark.parametrize("split_by", ["spareline", "a loader", "a generator"])

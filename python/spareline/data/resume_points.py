@@ -48,6 +48,11 @@ class ResumePoint:
     #: What `save_state` gave. Empty if the loader has no usable state.
     state: bytes
 
+    @property
+    def is_direct(self) -> bool:
+        """Whether a reader gets there without reading the batches before it."""
+        return bool(self.state) or self.offset == 0
+
     def encode(self) -> bytes:
         head = json.dumps(asdict(self) | {"state": None}).encode()
         body = head + b"\n" + self.state

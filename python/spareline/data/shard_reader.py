@@ -37,6 +37,8 @@ class ShardReader:
         self._loader: OpenLoader | None = None
         self._iterator: Iterator[Any] = iter(())
         self._offset = 0
+        #: The epoch in which the latest batch began.
+        self._batch_epoch = self.shard.epoch
         self._private = PrivateBatches(owns_shared_memory=True)
         self._open(start)
 
@@ -60,6 +62,8 @@ class ShardReader:
         try:
             while len(microbatches) < (count or 1):
                 microbatches.append(self._private.take(self._read_own))
+                if len(microbatches) == 1:
+                    self._batch_epoch = self.shard.epoch
         except EndOfStream:
             if self.batch == 0:
                 raise refusal(
@@ -84,6 +88,16 @@ class ShardReader:
         return ResumePoint(
             self.batch, shard.epoch, self._offset, shard.count, "", self.batch, state
         )
+
+    def extend(self, point: ResumePoint, batch: object) -> ResumePoint:
+        """Adds the batch that `read` has just given to those that `point` is checked by.
+
+        Only the first of them shows whether the point was at an epoch's end. It then becomes the
+        start of the next, because some loaders resume such a state with that epoch, and some end.
+        """
+        if point.checked_until == point.batch and self._batch_epoch != point.epoch:
+            point = replace(point, epoch=self._batch_epoch, offset=0, state=b"")
+        return replace(point, checksum=checksum(batch, point.checksum), checked_until=self.batch)
 
     def matches(self, point: ResumePoint) -> bool:
         """Reads the batches after `point`, where this reader is, and compares them with it."""
