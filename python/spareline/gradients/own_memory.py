@@ -1,0 +1,48 @@
+"""Keeps `grad` out of memory that the model will write to again.
+
+Every pass begins without gradients, so autograd takes the first tensor that it gets as `grad`. A
+graphed module gives it the graph's own buffer, which the next replay overwrites. A plain script
+prevents that by allocating `grad` once. Here the tensor is copied instead, until a pass has shown
+that nobody else keeps it.
+"""
+
+from collections.abc import Iterable
+from functools import partial
+
+import torch
+from torch import Tensor, nn
+from torch.multiprocessing.reductions import StorageWeakRef
+
+from spareline.torch_compat import count_gradient_hooks, gradient_of
+
+
+class OwnMemory:
+    def __init__(self, parameters: Iterable[Tensor]) -> None:
+        plain = [each for each in parameters if type(each) is nn.Parameter]
+        # Such a script may use its graph only for some batches.
+        self._allocated = {id(each) for each in plain if gradient_of(each) is not None}
+        # A script's hook may keep the tensor, which in plain PyTorch is then `grad` itself.
+        hooked = zip(plain, count_gradient_hooks(plain), strict=True)
+        plain = [each for each, hooks in hooked if not hooks or id(each) in self._allocated]
+        #: The memory that each parameter's gradient has come in.
+        self._copied: dict[int, StorageWeakRef] = {}
+        # Under compiled autograd, Dynamo would otherwise trace it.
+        hook = torch.compiler.disable(self._copy)
+        self._hooks = {id(each): each.register_hook(partial(hook, each)) for each in plain}
+
+    def end_backward(self) -> None:
+        for key, memory in self._copied.items():
+            if memory.expired() and key not in self._allocated:
+                self._hooks.pop(key).remove()
+        self._copied.clear()
+
+    def close(self) -> None:
+        while self._hooks:
+            self._hooks.popitem()[1].remove()
+
+    def _copy(self, parameter: Tensor, gradient: Tensor | None) -> Tensor | None:
+        is_first = gradient_of(parameter) is None
+        if not (is_first and type(gradient) is Tensor and gradient.layout == torch.strided):
+            return None
+        self._copied[id(parameter)] = StorageWeakRef(gradient.untyped_storage())
+        return gradient.clone()
