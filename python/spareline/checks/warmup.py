@@ -41,6 +41,8 @@ class WarmupChecks:
         self._changed_attributes: dict[str, Value] = {}
         #: Whether `divide_by` may be a count of tokens, and so undo a division by the group's.
         self.may_count_tokens = True
+        #: Whether a trainer has chosen `divide_by` for ranks that add up their gradients.
+        self.may_sum_gradients = False
 
     def before_first_pass(self) -> None:
         state = self._state
@@ -74,6 +76,8 @@ class WarmupChecks:
         probes, model = self._probes, self._model
         check_unchanged(self._known, self._restore)
         yield from probes.check_warmup()
+        if has_divisor and sharding and Check.SUMMED_GRADIENTS.is_on and not self.may_sum_gradients:
+            yield from world_probes.check_ranks_average(probes, model, sharding)
         if (groups := world.known_groups()) is not None and groups != 1:
             if Check.SAME_DATA.is_on and isinstance(source, BatchFunction):
                 with self._state.resume_points.sizes.loading(is_warmup=True):

@@ -50,6 +50,10 @@ class Adapter:
         """Says that the trainer's `divide_by` corrects no count of tokens that a script reduces."""
         self._loop.checks.warmup.may_count_tokens = False
 
+    def sums_gradients(self) -> None:
+        """Says that the ranks add up their gradients, and that `divide_by` allows for that."""
+        self._loop.checks.warmup.may_sum_gradients = True
+
     def on_every_host(self, changed: list[str]) -> AbstractContextManager[None]:
         """For hooks that the trainer also runs on a host that has missed their step.
 

@@ -93,6 +93,7 @@ class MegatronRun(Run):
             data_parallel=parallel_state.get_data_parallel_group(),
             **{"partial_updates": on_step is None, **options},
         )
+        self.adapter.sums_gradients()
 
     def forward_backward(self, *, forward_only: bool = False, **arguments: Any) -> Any:
         """Runs the schedule of `get_forward_backward_func()`, with all its arguments but `model`.

@@ -128,6 +128,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
                 exchange=self.config.exchange,
                 data_parallel=self.dataloader.data_parallel,
             )
+            self.run.adapter.sums_gradients()
             is_logging_rank = self._is_first_of_stage and engine.pp_has_last_stage
             self._reporter = Reporter(self, self.run, self._recipe, is_logging_rank=is_logging_rank)
             stream = self.dataloader.stream(self._microbatches, self.num_pp_microbatches)

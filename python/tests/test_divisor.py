@@ -1,0 +1,27 @@
+"""With `divide_by`, every token counts once however a group combines its ranks' gradients."""
+
+import pytest
+import torch
+
+import divisor_script
+from cluster import PATIENCE_S, Cluster
+
+OPTIONS = "--groups 1 --hosts-per-group 2 --coordinators 1"
+
+
+@pytest.mark.parametrize("by", ["fsdp", "hand"])
+def test_ranks_that_average_get_the_mean_over_all_tokens(cluster: Cluster, by: str):
+    cluster.launch(OPTIONS, divisor_script.__file__, by, "mean")
+    model = divisor_script.build()
+    torch.div(*divisor_script.loss_and_tokens(model, divisor_script.DATA)).backward()
+    torch.optim.SGD(model.parameters(), lr=1).step()
+    cluster.finish()
+    torch.testing.assert_close(cluster.export(), dict(model.state_dict()))
+
+
+@pytest.mark.parametrize("by", ["fsdp", "hand"])
+def test_ranks_that_add_up_are_refused(cluster: Cluster, by: str):
+    cluster.launch(OPTIONS, divisor_script.__file__, by, "sum")
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert "their 2 gradients are added up and divided by 1" in cluster.output()
+    assert not cluster.commits()
