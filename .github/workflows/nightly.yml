@@ -31,6 +31,10 @@ jobs:
           - test-random
           - test-outside-pytorch
           - test-older-torch
+          - test-older-torch TORCH_VERSION=2.12
+          - test-older-torch TORCH_VERSION=2.13
+          - test-older-torch TORCH_VERSION=2.14
+          - test-older-torch TORCH_VERSION=2.15
           - test-torchtitan-full
           - test-megatron-full
           - test-fixed-bugs

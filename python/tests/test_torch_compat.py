@@ -92,3 +92,21 @@ def test_an_unknown_pytorch_is_refused_before_the_host_joins(change: str, cause:
     error = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True).stderr
     assert "BadInputError" in error and cause in error
     assert "hint: install a release of PyTorch from" in error
+
+
+@pytest.mark.parametrize(("release", "revokes"), [("2.14.1", False), ("2.15.0", True)])
+def test_the_older_backend_serves_until_the_new_one_is_whole(release: str, revokes: bool):
+    """Only the older one needs the sizes of an all-to-all, under either of its names."""
+    script = f"""
+import torch
+from unittest.mock import Mock
+torch.__version__ = {release!r}
+from spareline.parallel.backends import REVOKES_NCCL
+from spareline.parallel.process_group import Call, Flow
+group, arguments = Mock(size=lambda: 2), (torch.ones(6), torch.ones(6), [], [])
+for name in "alltoall_base", "all_to_all_single":
+    Call(None, name, Flow.FILL, arguments, {{}}).on(group)
+print(REVOKES_NCCL, [call.args[2] for call in group.method_calls])
+"""
+    said = subprocess.check_output([sys.executable, "-c", script], text=True)
+    assert said == f"{revokes} {[[] if revokes else [3, 3]] * 2}\n"
