@@ -296,6 +296,15 @@ impl Manifest {
     }
 }
 
+/// How far a run has come in its data.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DataPosition {
+    /// See [`Manifest::next_batches`].
+    pub next_batches: Vec<u64>,
+    /// See [`Manifest::used_batches`].
+    pub used_batches: Vec<Vec<u64>>,
+}
+
 /// Marks a store as the one that a run uses, from before the run's first checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunRecord {
@@ -309,6 +318,10 @@ pub struct RunRecord {
     pub has_begun: bool,
     /// They show which checkpoints have abandoned weights.
     pub rewinds: Rewinds,
+    /// Where the data goes on after each of those. The target's manifest is older than its rewind, so
+    /// it lacks the batches that were left out. Earlier releases left this empty.
+    #[serde(default)]
+    pub positions: Vec<DataPosition>,
     /// They show which checkpoints have weights that the run's log no longer leads to.
     #[serde(default)]
     pub divergences: Vec<Divergence>,
@@ -327,16 +340,15 @@ impl RunRecord {
             origin,
             has_begun: true,
             rewinds: Rewinds::default(),
+            positions: Vec::new(),
             divergences: Vec::new(),
             log_id: None,
         }
     }
 
-    /// This record with the rewinds and the divergences that the log has up to the entry `log_id`.
-    #[must_use]
-    pub fn revised(self, rewinds: &Rewinds, divergences: &[Divergence], log_id: LogId) -> Self {
-        let (rewinds, divergences) = (rewinds.clone(), divergences.to_vec());
-        Self { rewinds, divergences, log_id: Some(log_id), ..self }
+    /// Where the data goes on after the rewind that took this step.
+    pub fn position_after(&self, rewind: Step) -> Option<&DataPosition> {
+        self.positions.get(self.rewinds.0.iter().position(|it| it.step == rewind)?)
     }
 
     /// How often the record has had to change: once for each rewind and each divergence.

@@ -98,12 +98,15 @@ pub struct Origin {
     /// The updates that the new run counts on from. It is 0 unless the run takes everything.
     #[serde(default)]
     pub updates: u64,
+    /// The step in which that run went back to the checkpoint. The data goes on as it did from there.
+    #[serde(default)]
+    pub rewind: Option<Step>,
 }
 
 impl Origin {
     /// That of a run which takes only the weights.
     pub fn weights(store: impl Into<String>, run: RunId, step: Step) -> Self {
-        Self { store: store.into(), run, step, takes: Takes::Weights, updates: 0 }
+        Self { store: store.into(), run, step, takes: Takes::Weights, updates: 0, rewind: None }
     }
 }
 

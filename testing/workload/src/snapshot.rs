@@ -69,7 +69,7 @@ impl Slice {
         let (start, stop) = (self.start, self.start + self.len() as u64);
         let overlaps = |shard: &Shard| shard.start < stop && start < shard.stop;
         let mut loaded = 0;
-        let manifest = read_origin(origin, overlaps, |_, bytes| {
+        let (manifest, _) = read_origin(origin, overlaps, |_, bytes| {
             loaded += self.install(&bytes)?;
             Ok(())
         })?;

@@ -257,17 +257,18 @@ impl Origin {
     }
 
     /// Calls `each` with every shard of every rank, because that run may have sharded its model
-    /// differently. Returns that run's seed, the number of each group's next batch, and the
-    /// manifest's `used_batches`.
+    /// differently. Returns that run's seed, and the fields of its [`protocol::DataPosition`].
     fn read(&self, py: Python<'_>, each: Py<PyAny>) -> PyResult<(u64, Vec<u64>, Vec<Vec<u64>>)> {
         let pass_on =
             |_: &_, file| Ok(Python::attach(|py| each.call1(py, (Bytes(file),)).map(drop))?);
         let outcome = py.detach(|| spareline_store::read_origin(&self.0, |_| true, pass_on));
-        outcome.map(|it| (it.seed, it.next_batches(), it.used_batches)).map_err(|error| {
-            error
-                .downcast()
-                .unwrap_or_else(|error| failure(error.context("cannot read the origin")))
-        })
+        outcome.map(|(manifest, it)| (manifest.seed, it.next_batches, it.used_batches)).map_err(
+            |error| {
+                error
+                    .downcast()
+                    .unwrap_or_else(|error| failure(error.context("cannot read the origin")))
+            },
+        )
     }
 }
 

@@ -3,8 +3,8 @@
 use std::{fs, io, path::Path};
 
 use anyhow::Context;
-use spareline_protocol::{Origin, Refusal, RunSpec, Takes};
-use spareline_store::{Store, is_same_store};
+use spareline_protocol::{Origin, Refusal, RunSpec, Step, Takes};
+use spareline_store::{Store, StoreError, is_same_store};
 
 use super::locator::Locator;
 use crate::config::resolve_store;
@@ -135,8 +135,34 @@ impl FromStore {
                 )
             })?;
             (origin.takes, origin.updates) = (Takes::Everything, updates);
+            origin.rewind = self.find_rewind(&origin).await?;
         }
         tracing::info!(run = %origin.run, step = %origin.step, origin.updates, "starting from a checkpoint");
         Ok(origin)
+    }
+
+    /// See [`Origin::rewind`].
+    async fn find_rewind(&self, origin: &Origin) -> anyhow::Result<Option<Step>> {
+        let record = match Store::open(&origin.store)?.record(origin.run).await {
+            Ok(Some(record)) => record,
+            // The search has warned of a damaged one, and has insisted on --from-step.
+            Ok(None) | Err(StoreError::Damaged(_)) => return Ok(None),
+            Err(error) => return Err(error.into()),
+        };
+        let rewind = Some(record.rewinds.resumes_at(origin.step)).filter(|&it| it != origin.step);
+        if rewind.is_none_or(|it| record.position_after(it).is_some()) {
+            return Ok(rewind);
+        }
+        let cause = format!(
+            "the run went back to step {}, and its run.json does not say which batches it left out",
+            origin.step
+        );
+        if self.from_step.is_none() {
+            let hint = "start that run's coordinators, which write that file again. To train on \
+                        those batches, name the step with --from-step";
+            return Err(Refusal::new(cause, hint).into());
+        }
+        eprintln!("warning: {cause}, so this run trains on them");
+        Ok(None)
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
     CheckpointCommand, Digest, DomainId, GroupId, GroupSet, HostId, LogId, MachineId, Peer, Rank,
-    RestoreId, Rewinds, RunId, RunSpec, Slot, Step, Timeouts,
+    RestoreId, Rewinds, RunId, RunRecord, RunSpec, Slot, Step, Timeouts,
 };
 
 use crate::run_state::{Catalog, CatalogEntry, Site};
@@ -30,6 +30,8 @@ pub struct ClusterView<'a> {
     pub committed: Step,
     /// The run's rewinds.
     pub rewinds: &'a Rewinds,
+    /// The run's record, as of `log_id`.
+    pub record: &'a dyn Fn() -> RunRecord,
     /// A step that is saved whatever the interval is.
     pub save_early: Option<Step>,
     /// The most groups that the run has ever had.

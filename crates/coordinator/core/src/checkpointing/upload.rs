@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use spareline_protocol::{
-    GroupId, HostId, Job, Manifest, Now, Outcome, Refusal, RunRecord, ShardId, Step,
-};
+use spareline_protocol::{GroupId, HostId, Job, Manifest, Now, Outcome, Refusal, ShardId, Step};
 
 use super::{
     CheckpointManager, ClusterView,
@@ -76,9 +74,7 @@ impl CheckpointManager {
     fn write_record(&mut self, now: Now, cluster: &ClusterView, is_new_store: bool) {
         let is_writing = self.jobs.iter().any(|(_, job)| matches!(job, Job::Record { .. }));
         if !is_writing && !self.proposals.is_recording() {
-            let record = RunRecord::new(cluster.run, cluster.spec);
-            let divergences = cluster.catalog.divergences();
-            let record = Box::new(record.revised(cluster.rewinds, divergences, cluster.log_id));
+            let record = Box::new((cluster.record)());
             self.assign_store_job(now, cluster, Job::Record { record, is_new_store });
         }
     }

@@ -23,8 +23,11 @@ impl Driver {
         let stored = self.startup.stored.iter().find(|it| it.id == run_state.run());
         let (rewinds, divergences) =
             (run_state.steps().rewinds(), run_state.catalog().divergences());
-        let has_both = |it: &RunRecord| it.rewinds == *rewinds && it.divergences == divergences;
-        let is_right = stored.map(|it| it.record.as_ref().is_some_and(has_both));
+        let has_all = |it: &RunRecord| {
+            (&it.rewinds, it.positions.len()) == (rewinds, rewinds.0.len())
+                && it.divergences == divergences
+        };
+        let is_right = stored.map(|it| it.record.as_ref().is_some_and(has_all));
         let is_outdated = run_state.catalog().record() == RecordState::Outdated;
         let task = (is_right, run_state.catalog().record_revision());
         let is_repeated = |(last, at)| last == task && Instant::now() < at + RETRY_AFTER;
@@ -35,10 +38,9 @@ impl Driver {
         if is_right == Some(true) {
             self.feed(Event::Recorded { revision: task.1 }).await;
         } else {
-            let record = RunRecord::new(run_state.run(), run_state.spec());
             // This entry is of the leader's own term, and so later than any that was given up.
             let log_id = instance.coordinator.replica().status().commit;
-            store.amend(record.revised(rewinds, divergences, log_id));
+            store.amend(run_state.record(log_id));
         }
     }
 }

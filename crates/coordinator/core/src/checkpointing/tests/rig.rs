@@ -144,6 +144,7 @@ impl Rig {
             catalog: &self.catalog,
             restore: self.restore,
             rewinds: &Default::default(),
+            record: &|| spareline_protocol::RunRecord::new(RunId(1), &self.spec),
             stopping: false,
             save_early: self.spec.origin.as_ref().map(|_| Step(1)),
             log_id: Default::default(),

@@ -110,6 +110,7 @@ impl Storage {
             is_at_impasse: run_state.impasse().is_some(),
             retried_restore: run_state.must_retry_replay().then_some(run_state.restored_from()),
             rewinds: run_state.steps().rewinds(),
+            record: &|| run_state.record(run_state.log_id()),
             save_early: run_state.step_to_save_early(),
             groups_max: run_state.groups_max(),
             paused: view.is_paused(),
