@@ -71,7 +71,8 @@ def make(kind: str, out: Path, archive: Path) -> None:
         shutil.copytree(cluster.dir, out / "kept/run")
 
         # With both groups in each step, the next batches do not depend on timing.
-        cluster.launch("--min-groups 2", *script, f"--steps={stopped_at + MORE_UPDATES}")
+        last = len(inherited) + stopped_at + MORE_UPDATES
+        cluster.launch("--min-groups 2", *script, f"--steps={last}")
         cluster.finish()
         updates = inherited + updates_of(out)
         assert_has_had(cluster.export(), updates)
