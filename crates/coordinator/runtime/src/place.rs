@@ -54,19 +54,21 @@ pub(crate) async fn settle(
     let (run, logged_store) = labelled.unzip();
     let logged_store = logged_store.flatten();
     let before = place.store.clone().or(logged_store.clone());
-    let is_untouched = saved.is_some() && place.folder == folder && place.inode == inode_of(folder);
-    let mut store = configured.map(str::to_owned).or(before.clone());
+    let store = configured.map(str::to_owned).or(before.clone());
     place.arrive(folder, before.as_deref(), store.as_deref())?;
-    if let (Some(before), Some(wanted)) = (before, configured)
-        && before != wanted
-    {
-        match find(run, wanted).await {
-            Ok(true) => place.former_stores.extend(logged_store.into_iter().chain([before])),
-            // Only the hosts need to see the store, and they take its location from the log.
-            Err(_) if is_untouched => store = Some(before),
-            Ok(false) => return Err(lacks_the_run(&before, wanted, "it does not have this run")),
-            Err(why) => return Err(lacks_the_run(&before, wanted, &why)),
+    // The hosts save where the log says, so going on would confirm saves that this store lacks.
+    match (before, configured) {
+        (Some(before), Some(wanted)) if before != wanted => {
+            find(run, wanted).await.map_err(|why| lacks_the_run(&before, wanted, &why))?;
+            place.former_stores.extend(logged_store.into_iter().chain([before]));
         }
+        (None, Some(wanted)) if run.is_some() => {
+            return Err(Refusal::new(
+                format!("the run began without a store, and would save nothing in {wanted}"),
+                "remove `store`, and keep the weights with `spareline checkpoint export`",
+            ));
+        }
+        _ => {}
     }
     place.former_stores.retain(|it| Some(it) != store.as_ref());
     place.store = store;
@@ -181,12 +183,13 @@ fn read(folder: &Path) -> Result<Option<Place>, Refusal> {
     }
 }
 
-/// Whether the store has the run. A folder without a log has nothing to look for.
-async fn find(run: Option<RunId>, location: &str) -> Result<bool, String> {
-    let Some(run) = run else { return Ok(true) };
+/// Fails unless the store has the run. A folder without a log has nothing to look for.
+async fn find(run: Option<RunId>, location: &str) -> Result<(), String> {
+    let Some(run) = run else { return Ok(()) };
     let store = Store::open(location).map_err(|why| why.cause)?;
     let runs = timeout(LOOK_MAX, store.runs()).await.map_err(|_| "it does not answer")?;
-    Ok(runs.map_err(|error| error.to_string())?.contains(&run))
+    let has_run = runs.map_err(|error| error.to_string())?.contains(&run);
+    has_run.then_some(()).ok_or("it does not have this run".into())
 }
 
 fn shares_a_store(folder: &Path, original: &Path, store: &str) -> Refusal {
@@ -206,8 +209,8 @@ fn lacks_the_run(before: &str, wanted: &str, why: &str) -> Refusal {
     Refusal::new(
         format!("the run's store was {before}, and cannot move to {wanted}: {why}"),
         format!(
-            "copy the contents of {before} there first, under `umask 077` unless others are to read \
-             them, or give the store's present location"
+            "start again once that store answers and has the contents of {before}, copied under \
+             `umask 077` unless others are to read them; or give the store's present location"
         ),
     )
 }
@@ -265,7 +268,7 @@ mod tests {
         }
         assert_eq!(rig.start("b", "t").await, Ok(1));
         // Its log may still name the original's store, if nobody was elected meanwhile.
-        for store in ["t", "", "missing"] {
+        for store in ["t", ""] {
             assert_eq!(rig.start("b", store).await, Ok(1), "{store}");
         }
         rig.copy("b", "c");
@@ -273,6 +276,17 @@ mod tests {
             assert!(rig.start(folder, store).await.unwrap_err().contains("is a copy of"));
         }
         assert_eq!(rig.start("a", "s").await, Ok(0));
+    }
+
+    #[tokio::test]
+    async fn a_store_that_the_run_would_not_use_is_refused() {
+        let rig = Rig::new().await;
+        assert!(rig.start("a", "late").await.unwrap_err().contains("cannot move"));
+        fs::rename(rig.path("t"), rig.path("late")).unwrap();
+        assert_eq!(rig.start("a", "late").await, Ok(1));
+
+        let added = settle(&rig.path("empty"), Some("s3://bucket"), Some((RUN, None))).await;
+        assert!(added.unwrap_err().cause.contains("began without a store"));
     }
 
     #[tokio::test]
