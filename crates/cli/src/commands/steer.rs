@@ -133,13 +133,15 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
             }
             Command::Rewind { to, unverified, options } => {
                 let status = options.cluster.client()?.current_status(Detail::Hosts).await?;
-                if !unverified && has_no_live_host(&status) {
+                if !unverified && (has_no_live_host(&status) || status.stopping.is_some()) {
                     verify_without_hosts(&options.cluster, to, None).await?;
                 }
                 // A run that has ended loads the checkpoint only when it resumes.
                 let client = options.cluster.client()?;
-                let state = client.current_status(Detail::Summary).await?.state;
-                client.command(Plan(PlanChange::Rewind { to: Step(to) })).await?;
+                let (state, seen) =
+                    (status.state, LogId { term: status.term, index: status.index });
+                // A later command cancels it, and so does an end that takes the hosts away.
+                client.command_as_of(Plan(PlanChange::Rewind { to: Step(to) }), seen).await?;
                 let was_halted = state == State::Halted;
                 follow_rewind(&client, to, options.wait || was_halted || state == State::Stopped)
                     .await?;

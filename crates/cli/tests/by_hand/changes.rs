@@ -2,6 +2,7 @@
 
 use std::{fs, path::PathBuf, thread, time::Duration};
 
+use rustix::process::Signal;
 use spareline_protocol::Step;
 
 use crate::{
@@ -83,6 +84,29 @@ fn a_coordinator_that_was_replaced_after_a_resize_can_restart() {
     cluster.until("training resumes", |status| status.current && status.step.0 > step.0 + 5);
     assert_eq!(cluster.until_whole().groups, 4);
     cluster.audit();
+}
+
+#[test]
+fn a_hold_cancels_a_rewind_that_waits_for_its_target() {
+    let (cluster, hosts) = (Cluster::training_without_deadlines(), ["h0", "h1", "h2"]);
+    let targets = [(); 2].map(|()| {
+        cluster.run("hold --wait");
+        let step: u64 = cluster.run("checkpoint save").trim().parse().unwrap();
+        cluster.run(&format!("checkpoint pin {step}"));
+        cluster.run("resume");
+        cluster.until("it has trained on", |status| status.step.0 > step);
+        step
+    });
+    hosts.iter().for_each(|host| cluster.signal(host, Signal::STOP));
+    let start = |step| cluster.command(&format!("rewind --to {step}")).spawn().unwrap();
+    let mut rewinds = targets.map(start);
+    eventually("one is refused because the other waits", || {
+        rewinds.iter_mut().find_map(|it| it.try_wait().unwrap())
+    });
+    cluster.run("hold");
+    hosts.iter().for_each(|host| cluster.signal(host, Signal::CONT));
+    assert_eq!(rewinds.map(|mut it| it.wait().unwrap().success()), [false; 2]);
+    assert_eq!(cluster.until("there is a leader", |status| status.current).plan_events, []);
 }
 
 #[test]

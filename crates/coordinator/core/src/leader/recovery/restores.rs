@@ -122,7 +122,12 @@ impl Restores {
         // A run that has ended has no host that could read the target, and no state to lose. The
         // operator's command has read it.
         let has_ended = run_state.is_starting_up() && !has_hosts;
-        if has_ended {
+        if has_ended && run_state.ended_by() > Some(rewind.seen) {
+            return Err(Refusal::new(
+                format!("the run has ended before its hosts had read checkpoint {to}"),
+                "give the command again",
+            ));
+        } else if has_ended {
             return Ok(Some(Entry::Plan(change)));
         }
         match self.rewind {
@@ -271,6 +276,17 @@ mod tests {
             .on_rewind(&mut cluster.leader.shared.context(&cluster.run_state), rewind)
             .unwrap()
             .is_some()
+    }
+
+    #[test]
+    fn a_rewind_that_counted_on_the_hosts_is_refused_once_the_run_has_ended() {
+        let mut cluster = saved();
+        let seen = cluster.run_state.log_id();
+        cluster.append(Entry::End(Ending::Stopped(Step(2))));
+        let cx = &mut cluster.leader.shared.context(&cluster.run_state);
+        let rewind = PendingRewind { id: CommandId(0), to: Step(1), seen };
+        let refusal = cluster.leader.recovery.on_rewind(cx, rewind).unwrap_err();
+        assert!(refusal.cause.contains("before its hosts had read"));
     }
 
     #[test]
