@@ -10,6 +10,7 @@ from torch import nn
 import spareline
 from spareline import torch_compat
 from spareline.state.attributes import Attributes, differences
+from spareline.state.model import Inventory
 
 
 def update(attributes: Attributes, change: Callable[[], object] = bool) -> None:
@@ -20,7 +21,7 @@ def update(attributes: Attributes, change: Callable[[], object] = bool) -> None:
 def after_quiet_steps() -> tuple[nn.Sequential, Attributes]:
     model = nn.Sequential(nn.Linear(2, 2), nn.Dropout(0.1))
     model[0].scales, model[0].ranks = {"default": 1.5}, [4, 8]
-    attributes = Attributes(model, [torch.optim.SGD(model.parameters())])
+    attributes = Attributes(Inventory(model, [torch.optim.SGD(model.parameters())]))
     for _ in range(3):
         update(attributes)
     return model, attributes

@@ -30,7 +30,7 @@ from spareline.parallel.setup import session_to_keep
 from spareline.parallel.setup_record import _without_padding
 from spareline.parallel.topology import DataRank, Topology
 from spareline.parallel.waiter import Wait
-from spareline.state.model import join_parts, parameters
+from spareline.state.model import Inventory, join_parts
 from spareline.tcp_store import StoreServer
 from spareline.training.metrics import Metrics, MetricsFormat
 
@@ -240,9 +240,9 @@ def test_the_gradients_of_replicas_may_differ_by_rounding():
 
 def test_the_parts_of_a_model_keep_their_names():
     first, second = (nn.ModuleDict({name: nn.Linear(1, 1, bias=False)}) for name in "ab")
-    assert list(parameters(join_parts([first, second]))) == ["a.weight", "b.weight"]
+    assert list(Inventory(join_parts([first, second])).parameters) == ["a.weight", "b.weight"]
     with pytest.raises(BadInputError, match=r"two of the model's parts .* `weight`"):
-        join_parts([first.a, second.b])
+        Inventory(join_parts([first.a, second.b]))
 
 
 def test_ranks_with_the_same_tokens_count_a_statistic_once():

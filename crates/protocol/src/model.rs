@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Step;
+use crate::{Refusal, Step};
 
 /// The facts that show a batch function's batch size. One of them has to agree, because a batch may be
 /// damaged or repaired during a run, and a new batch size changes both.
@@ -77,6 +77,43 @@ impl Model {
                 "this host has {} parameters, but the run has {}",
                 self.parameters, run.parameters
             )
+        })
+    }
+}
+
+/// Digests of what no checksum of a rank's state covers, although its hosts must agree on it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ModelInventory {
+    /// The order of the parameters and buffers in a sum, which does not have their names.
+    pub order: u64,
+    /// The modules, and the tensors that each host builds for itself. New settings may change them.
+    pub unsaved: BTreeMap<String, u64>,
+}
+
+impl ModelInventory {
+    /// Refuses a host that would take one layer's gradient for another's.
+    pub fn check_order(&self, run: &Self) -> Result<(), Refusal> {
+        if self.order == run.order {
+            return Ok(());
+        }
+        Err(Refusal::new(
+            "this host's parameters and buffers are not the run's, in the run's order",
+            "build the same layers in the same order in every process, so sort a set before you \
+             iterate over it; to change the order, start a new run with --from-store",
+        ))
+    }
+
+    /// Refuses a host that would train another model than the run's.
+    pub fn check_equal(&self, run: &Self) -> Result<(), Refusal> {
+        self.check_order(run)?;
+        let mut names = self.unsaved.keys().chain(run.unsaved.keys());
+        names.find(|&it| self.unsaved.get(it) != run.unsaved.get(it)).map_or(Ok(()), |name| {
+            Err(Refusal::new(
+                format!("the model's {name} on this host differ from the run's"),
+                "build them alike in every process, so seed `random` and `numpy.random` too; pass \
+                 the name of a mere cache to spareline.host_local; or, to change them from the \
+                 next step on, stop the run and resume it with --new-settings",
+            ))
         })
     }
 }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Rank, Step};
+use crate::{ModelInventory, Rank, Step};
 
 /// A change that an operator asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,9 +141,17 @@ pub struct Settings {
     /// For each group of parameters, its name and the entries of the optimizer's state that an
     /// update with these settings keeps for it.
     pub optimizer_state: Vec<(String, Vec<String>)>,
+    /// A run that an earlier release has stopped has none, until its hosts report again.
+    #[serde(default)]
+    pub inventory: Option<ModelInventory>,
 }
 
 impl Settings {
+    /// Whether these take the place of the `logged` ones, which lack an inventory.
+    pub fn completes(&self, logged: &Self) -> bool {
+        self.inventory.is_some() && logged.inventory.is_none()
+    }
+
     /// A group of parameters, with an entry that these settings need and a state made under
     /// `earlier` ones lacks. Optimizers make all entries in their first update, and only then.
     pub fn entry_missing_from(&self, earlier: &Self) -> Option<(&str, &str)> {

@@ -18,6 +18,7 @@ from spareline import Run
 from spareline._native import SparelineError
 from spareline.errors import RestartRequired, refusal
 from spareline.state.attributes import Attributes, differences
+from spareline.state.model import Inventory
 
 _P = ParamSpec("_P")
 _R = TypeVar("_R")
@@ -100,7 +101,7 @@ class HookChecks:
 
     def __init__(self, run: Run, model: nn.Module, observers: Iterable[object]) -> None:
         self._run, self._model, self._observers = run, model, list(observers)
-        self.attributes = Attributes(model, [])
+        self.attributes = Attributes(Inventory(model))
         self._expected = self.attributes.read()
         self._check_no_copies()
 

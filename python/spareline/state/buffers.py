@@ -5,12 +5,12 @@ from contextlib import contextmanager
 from typing import NamedTuple
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 
 from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.layout import layout_of, local, local_piece
-from spareline.state.model import Place, buffer_places
+from spareline.state.model import Inventory, Place
 from spareline.tensors import as_bytes, have_same_bytes, with_strides
 
 
@@ -35,7 +35,7 @@ class Buffers:
     buffer began with, until the script is known to assign to that buffer.
     """
 
-    def __init__(self, model: nn.Module) -> None:
+    def __init__(self, inventory: Inventory) -> None:
         self.places: dict[str, Place] = {}
         self.committed: dict[str, Tensor] = {}
         #: The buffers that the script has assigned to, with the strides of the latest tensor.
@@ -44,7 +44,7 @@ class Buffers:
         self.busy: Collection[str] = ()
         self._own: dict[str, _Own] = {}
         self._before_pass: dict[str, _Own] = {}
-        for name, place in buffer_places(model).items():
+        for name, place in inventory.buffers.items():
             self.add(name, place, getattr(*place), getattr(*place))
 
     @property

@@ -1,17 +1,16 @@
 """Tensors that a model's `state_dict` leaves out: non-persistent buffers and plain attributes."""
 
 from collections.abc import Collection
-from typing import Any
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 
 from spareline import torch_compat
 from spareline.errors import refusal
-from spareline.heuristics import unless_unreadable
+from spareline.heuristics import host_locals, unless_unreadable
 from spareline.layout import is_sharded
 from spareline.state import digest
-from spareline.state.model import Place, buffer_places, modules
+from spareline.state.model import Inventory, Place
 from spareline.tensors import DTYPE_NAMES, storage_address
 from spareline.torch_compat import count_writes
 
@@ -24,29 +23,39 @@ class Constants:
     becomes a buffer like the persistent ones. A change that first happens later is refused.
     """
 
-    def __init__(self, model: nn.Module) -> None:
-        self._places: dict[str, Place] = {}
-        self._empty_buffers: dict[str, Place] = {}
-        saved = [*model.parameters(), *(getattr(*each) for each in buffer_places(model).values())]
+    def __init__(self, inventory: Inventory) -> None:
+        self._empty_buffers = inventory.empty_buffers
+        buffers = (getattr(*each) for each in inventory.buffers.values())
         # A view of a saved tensor changes with it, and needs no saving of its own.
-        saved_storages = set(map(storage_address, saved))
-        for prefix, module in modules(model):
-            unsaved = torch_compat.non_persistent_buffers(module)
-            for key, value in torch_compat.own_buffers(module).items():
-                if value is None and key not in unsaved:
-                    self._empty_buffers[prefix + key] = (module, key)
-            for key in [*sorted(unsaved), *vars(module)]:
-                tensor: Any = getattr(module, key, None)
-                if _can_be_state(tensor) and storage_address(tensor) not in saved_storages:
-                    self._places[prefix + key] = (module, key)
+        saved = set(map(storage_address, [*inventory.parameters.values(), *buffers]))
+        self._places = {
+            name: place
+            for name, place in inventory.unsaved.items()
+            if _can_be_state(tensor := getattr(*place)) and storage_address(tensor) not in saved
+        }
+        #: Those that hosts compare. A private attribute may be scratch, as Lightning's example is.
+        self._compared = {
+            name: key
+            for name, (module, key) in self._places.items()
+            if not key.startswith("_") or key in torch_compat.own_buffers(module)
+        }
         self._reader = digest.Reader()
         self._known = {name: getattr(*place) for name, place in self._places.items()}
         #: The memory of these is also a numpy array's, or a file's. A digest would hide that.
         self.shared = {n for n, t in self._known.items() if not t.untyped_storage().resizable()}
         self._versions = {name: count_writes(tensor) for name, tensor in self._known.items()}
         self._digests = {name: digest.of_tensors({name: t}) for name, t in self._known.items()}
+        self._first_digests = dict(self._digests)
         #: Copies of the initial values, kept only until the warm-up pass has ended.
         self._initial = {name: t.to("cpu", copy=True) for name, t in self._known.items()}
+
+    def describe(self) -> dict[str, int]:
+        """The digests of the initial values. All layers' tensors of one name share one."""
+        sums: dict[str, int] = {}
+        for name, key in self._compared.items():
+            if host_locals.isdisjoint([name, *name.split(".")]):
+                sums[key] = (sums.get(key, 0) + self._first_digests[name]) % digest.MODULUS
+        return {f"unsaved tensors named `{key}`": each for key, each in sums.items()}
 
     def take_changed(self, also: Collection[str] = ()) -> dict[str, tuple[Place, Tensor, Tensor]]:
         """Ends the warm-up pass. Gives the arguments of `Buffers.add` for each that it wrote to.
@@ -60,6 +69,7 @@ class Constants:
             for name, tensor in live.items()
             if tensor is self._known[name] and count_writes(tensor) != self._versions[name]
         ]
+        self._compared = {k: v for k, v in self._compared.items() if k not in changed}
         initial, self._initial = self._initial, {}
         return {
             name: (self._places.pop(name), initial[name].to(tensor.device), self._known[name])

@@ -1,14 +1,16 @@
-"""A model's tensors under the names of its `state_dict`, and the facts that hosts must share."""
+"""What a model consists of, in one order and by name, and the facts that hosts must share."""
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Sequence
 
 import torch
 from torch import Tensor, nn
+from torch.optim import Optimizer
 
 from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.layout import is_sharded, region_of, whole_shape
 from spareline.state import digest
+from spareline.state.optimizers import named_wrapped
 from spareline.tree import check_savable
 
 _PART = "_model_part_"
@@ -21,43 +23,90 @@ Place = tuple[nn.Module, str]
 
 def join_parts(parts: Sequence[nn.Module]) -> nn.Module:
     """One module for several, such as the pipeline stages of one rank. Their names are kept."""
-    model = nn.ModuleDict({f"{_PART}{index}": part for index, part in enumerate(parts)})
-    seen: dict[str, Tensor] = {}
-    for path, tensor in [*model.named_parameters(), *model.named_buffers()]:
-        is_saved = path.rpartition(".")[2] not in _unsaved(model, path)
-        if is_saved and seen.setdefault(_plain(path), tensor) is not tensor:
-            raise refusal(
-                f"two of the model's parts have a tensor named `{_plain(path)}`",
-                "give each layer its name in the whole model, or pass an nn.ModuleList",
-            )
-    return model
+    return nn.ModuleDict({f"{_PART}{index}": part for index, part in enumerate(parts)})
 
 
-def _unsaved(model: nn.Module, path: str) -> set[str]:
-    return torch_compat.non_persistent_buffers(model.get_submodule(path.rpartition(".")[0]))
+class Inventory:
+    """The one search of a model, by which the exchange, the checkpoints and the checks all go.
+
+    A tensor has its name in the `state_dict`. The order is the model's own, since a backward pass
+    follows that. Sums have no names, so the leader admits only hosts that have the same order.
+    """
+
+    def __init__(self, model: nn.Module, optimizers: Sequence[Optimizer] = ()) -> None:
+        self.model = model
+        #: Every module that has state, with the prefix of its names. A wrapper has its module's.
+        self.modules = [it for it in _prefixed_modules(model) if not is_excluded(it[1])]
+        #: Every parameter once: a tied one goes by its first name.
+        self.parameters: dict[str, nn.Parameter] = {}
+        #: Where the persistent buffers are. A forward pass may replace the tensors themselves.
+        self.buffers: dict[str, Place] = {}
+        #: The persistent buffers that are `None`.
+        self.empty_buffers: dict[str, Place] = {}
+        #: The tensors that no `state_dict` has: the other buffers, and plain attributes.
+        self.unsaved: dict[str, Place] = {}
+        #: The optimizers and those that they wrap, by the prefix of their attributes' names.
+        self.optimizers: dict[str, Optimizer] = {}
+        for path, parameter in model.named_parameters():
+            _check_parameter(name := plain_name(path), parameter)
+            _check_same(name, self.parameters.setdefault(name, parameter), parameter)
+        for prefix, module in self.modules:
+            self._add_tensors(prefix, module)
+        for index, optimizer in enumerate(optimizers):
+            self.optimizers |= named_wrapped(optimizer, f"optimizer[{index}].")
+
+    def _add_tensors(self, prefix: str, module: nn.Module) -> None:
+        unsaved = torch_compat.non_persistent_buffers(module)
+        for key, buffer in torch_compat.own_buffers(module).items():
+            if key in unsaved:
+                continue
+            if buffer is None:
+                self.empty_buffers[prefix + key] = module, key
+            else:
+                check_savable(buffer, name := plain_name(prefix + key))
+                _check_same(name, getattr(*self.buffers.get(name, (module, key))), buffer)
+                self.buffers[name] = module, key
+        for key in [*sorted(unsaved), *vars(module)]:
+            if issubclass(type(getattr(module, key, None)), Tensor):
+                self.unsaved[prefix + key] = module, key
 
 
-def parameters(model: nn.Module) -> dict[str, nn.Parameter]:
-    """Every parameter once: a tied one goes by its first name."""
-    if any(isinstance(each, nn.parallel.DistributedDataParallel) for each in model.modules()):
+def _prefixed_modules(model: nn.Module) -> list[tuple[str, nn.Module]]:
+    """If several parts have a module of one name, all but the last keep their part's name in it."""
+    paths = dict(model.named_modules())
+    if any(isinstance(each, nn.parallel.DistributedDataParallel) for each in paths.values()):
         raise refusal(
             "the model is wrapped in DistributedDataParallel",
             "pass the plain model, since Spareline averages the gradients between groups itself; "
             "with accelerate, use accelerator.prepare_model(model, evaluation_mode=True)",
         )
-    found = {_plain(name): parameter for name, parameter in model.named_parameters()}
-    for name, parameter in found.items():
-        if nn.parameter.is_lazy(parameter):
-            raise refusal(
-                f"`{name}` has no shape yet", "run one forward pass before the run starts"
-            )
-        check_savable(parameter, name)
-        if parameter.requires_grad and parameter.dtype not in _TRAINABLE:
-            raise refusal(
-                f"`{name}` is {parameter.dtype}, but gradients travel as float32",
-                "train in float32, bfloat16 or float16",
-            )
+    parts = {path: path.partition(".")[0] for path in paths if path.startswith(_PART)}
+    last_parts = {plain_name(path): part for path, part in parts.items()}
+    found = []
+    for path, module in paths.items():
+        prefix = f"{name}." if (name := plain_name(path)) else ""
+        is_shadowed = path in parts and parts[path] != last_parts[name]
+        found.append((f"{parts[path]}.{prefix}" if is_shadowed else prefix, module))
     return found
+
+
+def _check_same(name: str, first: Tensor, second: Tensor) -> None:
+    if first is not second:
+        raise refusal(
+            f"two of the model's parts have a tensor named `{name}`",
+            "give each layer its name in the whole model, or pass an nn.ModuleList",
+        )
+
+
+def _check_parameter(name: str, parameter: nn.Parameter) -> None:
+    if nn.parameter.is_lazy(parameter):
+        raise refusal(f"`{name}` has no shape yet", "run one forward pass before the run starts")
+    check_savable(parameter, name)
+    if parameter.requires_grad and parameter.dtype not in _TRAINABLE:
+        raise refusal(
+            f"`{name}` is {parameter.dtype}, but gradients travel as float32",
+            "train in float32, bfloat16 or float16",
+        )
 
 
 def is_optimizers(name: str, names: Collection[str]) -> bool:
@@ -77,14 +126,6 @@ def check_names(names: Collection[str]) -> None:
             )
 
 
-def modules(model: nn.Module) -> Iterator[tuple[str, nn.Module]]:
-    """Every module that has state, with the prefix of its entries in the `state_dict`."""
-    for path, module in model.named_modules():
-        if not is_excluded(module):
-            name = _plain(path)
-            yield (f"{name}." if name else ""), module
-
-
 def is_excluded(module: nn.Module) -> bool:
     return bool(vars(module).get(_EXCLUDED))
 
@@ -101,21 +142,11 @@ def exclude_from_state(module: nn.Module) -> None:
         vars(each)[_EXCLUDED] = True
 
 
-def buffer_places(model: nn.Module) -> dict[str, Place]:
-    """Where the persistent buffers are. A forward pass may replace the tensors themselves."""
-    places = {}
-    for prefix, module in modules(model):
-        for attribute, buffer in module.named_buffers(recurse=False, remove_duplicate=False):
-            if attribute not in torch_compat.non_persistent_buffers(module):
-                check_savable(buffer, prefix + attribute)
-                places[prefix + attribute] = (module, attribute)
-    return places
-
-
 def facts(model: nn.Module) -> list[tuple[str, str]]:
     """Each tensor with its type, shape and initial value."""
-    buffers = {name: getattr(*place) for name, place in buffer_places(model).items()}
-    return [(name, _describe(name, t)) for name, t in (parameters(model) | buffers).items()]
+    found = Inventory(model)
+    buffers = {name: getattr(*place) for name, place in found.buffers.items()}
+    return [(name, _describe(name, t)) for name, t in (found.parameters | buffers).items()]
 
 
 def _describe(name: str, tensor: Tensor) -> str:
@@ -129,7 +160,8 @@ def _describe(name: str, tensor: Tensor) -> str:
     return " ".join(words)
 
 
-def _plain(path: str) -> str:
+def plain_name(path: str) -> str:
+    """Without the words that wrappers and `join_parts` add."""
     return ".".join(word for word in path.split(".") if not _is_wrapper(word))
 
 

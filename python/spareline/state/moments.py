@@ -68,6 +68,13 @@ class Moments:
     def are_exposed(self) -> bool:
         return any(getattr(each.state, "is_exposed", True) for each in self._optimizers)
 
+    def sort(self, first: Sequence[Tensor]) -> None:
+        """Puts these parameters' entries first. An update may draw random numbers in that order."""
+        places = {id(parameter): place for place, parameter in enumerate(first)}
+        for state in (each.state for each in self._optimizers):
+            for parameter in sorted(state, key=lambda it: places.get(id(it), len(places))):
+                state[parameter] = state.pop(parameter)
+
     def entries(self) -> list[tuple[Tensor, Any]]:
         """Each parameter that has a state, with that state. It makes no Python call for each."""
         states: Iterable[Any] = (each.state for each in self._optimizers)

@@ -23,8 +23,16 @@ _SAVED_ATTRIBUTES = ("state", "param_groups", "defaults")
 
 def with_wrapped(optimizer: Optimizer) -> list[Optimizer]:
     """The optimizer and those that it wraps, as accelerate's wrapper and Lookahead do."""
-    inner = [each for each in vars(optimizer).values() if isinstance(each, Optimizer)]
-    return [optimizer, *(each for wrapped in inner for each in with_wrapped(wrapped))]
+    return list(named_wrapped(optimizer, "").values())
+
+
+def named_wrapped(optimizer: Optimizer, prefix: str) -> dict[str, Optimizer]:
+    """The same by their paths, each of which ends with a dot."""
+    found = {prefix: optimizer}
+    for key, each in vars(optimizer).items():
+        if isinstance(each, Optimizer):
+            found |= named_wrapped(each, f"{prefix}{key}.")
+    return found
 
 
 def unsaved_tensors(optimizer: Optimizer) -> dict[str, int]:

@@ -71,6 +71,7 @@ class Link:
             None if source.can_be_resharded else "a stream (an IterableDataset or a Stream)",
             trainer.gradients.bucketing.summed_bytes,
             optimizer_state,
+            trainer.state.describe_inventory(),
         )
         host.after_each_snapshot(self.snapshots.end)
         host.serve_snapshots(self.snapshots.view)

@@ -307,9 +307,17 @@ impl Host {
         fixed_data_source: Option<String>,
         sum_bytes: u64,
         optimizer_state: Vec<(String, Vec<String>)>,
+        inventory: (u64, std::collections::BTreeMap<String, u64>),
     ) -> PyResult<()> {
-        let settings =
-            spareline_protocol::Settings { values, fixed_data_source, sum_bytes, optimizer_state };
+        let (order, unsaved) = inventory;
+        let inventory = Some(spareline_protocol::ModelInventory { order, unsaved });
+        let settings = spareline_protocol::Settings {
+            values,
+            fixed_data_source,
+            sum_bytes,
+            optimizer_state,
+            inventory,
+        };
         self.running().map(|host| host.report_settings(spareline_protocol::Rank(rank), settings))
     }
 

@@ -253,6 +253,10 @@ impl RunState {
     /// The first host of a rank to report its settings decides them.
     pub(super) fn note_settings(&mut self, ranks: Vec<Rank>, settings: Settings) {
         let version = self.plan.settings.last_mut().expect("there is always a version");
+        version.by_rank.retain_mut(|(theirs, logged)| {
+            theirs.retain(|rank| !(settings.completes(logged) && ranks.contains(rank)));
+            !theirs.is_empty()
+        });
         let new: Vec<_> = ranks.into_iter().filter(|&rank| version.of(rank).is_none()).collect();
         match version.by_rank.iter_mut().find(|(_, known)| *known == settings) {
             Some((ranks, _)) => ranks.extend(new),

@@ -20,12 +20,21 @@ impl UnloggedSettings {
         let logged = run_state.settings(rank);
         let verdict = match logged {
             Some(logged) if *logged == settings => Ok(()),
+            // Earlier releases sent no modes for some modules. Their sums need no replay now.
+            Some(logged)
+                if settings.completes(logged)
+                    && run_state.catalog().get(run_state.committed()).is_some() =>
+            {
+                check_equal(&Settings { sum_bytes: logged.sum_bytes, ..settings.clone() }, logged)
+            }
             Some(logged) => check_equal(&settings, logged),
             None => check_fit(run_state, rank, &settings),
         };
         if let Err(refusal) = verdict {
             cx.tell(host, Notice::Refused(refusal));
-        } else if logged.is_none() && rank.0 < run_state.spec().hosts_per_group {
+        } else if logged.is_none_or(|it| settings.completes(it))
+            && rank.0 < run_state.spec().hosts_per_group
+        {
             self.0.insert(host, (rank, settings));
         }
     }
@@ -56,13 +65,17 @@ fn check_equal(own: &Settings, logged: &Settings) -> Result<(), Refusal> {
     };
     let hint = "set it as it was; or, to change it from the next step on, stop the run and \
                 resume it with --new-settings";
-    model(own).difference(&model(logged)).map_or(Ok(()), |cause| Err(Refusal::new(cause, hint)))
+    model(own).difference(&model(logged)).map_or(Ok(()), |cause| Err(Refusal::new(cause, hint)))?;
+    own.inventory.iter().zip(&logged.inventory).try_for_each(|(own, run)| own.check_equal(run))
 }
 
 /// Refuses new settings under which an update would fail, which would be after its commit. They
 /// must fit the state of every earlier version, because a rewind may bring any of those back.
 fn check_fit(run_state: &RunState, rank: Rank, own: &Settings) -> Result<(), Refusal> {
     let mut earlier = run_state.settings_versions().iter().filter_map(|version| version.of(rank));
+    if let Some(own) = own.inventory.as_ref().filter(|_| run_state.committed().0 > 0) {
+        earlier.clone().flat_map(|it| &it.inventory).try_for_each(|run| own.check_order(run))?;
+    }
     let Some((group, entry)) = earlier.find_map(|it| own.entry_missing_from(it)) else {
         return Ok(());
     };

@@ -1,5 +1,5 @@
 use spareline_protocol::{
-    Check, Chunk, PlanChange, PlanEvent, PlanEventKind, Settings, Shard, ShardId,
+    Check, Chunk, ModelInventory, PlanChange, PlanEvent, PlanEventKind, Settings, Shard, ShardId,
 };
 
 use super::*;
@@ -196,6 +196,19 @@ fn the_first_report_of_a_rank_decides_its_settings() {
     }
     let expected = [(vec![Rank(0), Rank(2)], settings(1)), (vec![Rank(1)], settings(2))];
     assert_eq!(run_state.settings_versions()[0].by_rank, expected);
+}
+
+#[test]
+fn a_stored_run_takes_the_inventory_of_its_next_host() {
+    let mut run_state = training();
+    let settings = |order: Option<u64>| Settings {
+        inventory: order.map(|order| ModelInventory { order, ..ModelInventory::default() }),
+        ..Settings::default()
+    };
+    for order in [None, Some(1), Some(2), None] {
+        append(&mut run_state, Entry::Settings(vec![Rank(0)], settings(order)));
+    }
+    assert_eq!(run_state.settings_versions()[0].by_rank, [(vec![Rank(0)], settings(Some(1)))]);
 }
 
 #[test]

@@ -1,0 +1,128 @@
+"""Every process finds the same modules, tensors and optimizers in a script, or is refused."""
+
+import pytest
+import torch
+from torch import nn
+
+import spareline
+from cluster import Cluster, lines
+from trainer_faults import start_from_store, use_stub
+
+# Its arguments: the steps, the order of the heads, and the value of a buffer that is not saved.
+HEADS = """
+import sys, torch, spareline
+steps, order, scale, *is_sharded = sys.argv[1:]
+model = torch.nn.ModuleDict({name: torch.nn.Linear(1, 1, bias=False) for name in order})
+for parameter in model.parameters():
+    torch.nn.init.zeros_(parameter)
+model.register_buffer("scale", torch.tensor(float(scale)), persistent=False)
+if is_sharded:
+    spareline.init_process_group("gloo")
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), 1.0))
+for _ in run.batches(lambda batch: torch.tensor(batch.seed % 999), steps=int(steps)):
+    (model["a"].weight * model.scale - model["b"].weight).sum().backward()
+    run.step()
+"""
+
+
+@pytest.fixture
+def stub(monkeypatch, tmp_path):
+    return use_stub(monkeypatch, tmp_path)
+
+
+@pytest.mark.parametrize("layout", ["", "sharded"])
+def test_another_order_or_another_unsaved_buffer_is_refused(cluster: Cluster, layout: str):
+    (script := cluster.out / "heads.py").write_text(HEADS)
+
+    def run(options: str, arguments: str, code: int) -> str:
+        cluster.launch(options, script, *f"{arguments} {layout}".split())
+        cluster.finish(code)
+        return cluster.output()
+
+    run("--groups 1 --coordinators 1", "2 ab 1", 0)
+    assert "in the run's order" in run("", "4 ba 1", 1)
+    assert "unsaved tensors named `scale`" in run("", "4 ab 2", 1)
+    run("--new-settings", "4 ba 1", 1)
+    assert len(lines(cluster.dir / "steps.jsonl")) == 2
+    run("--new-settings", "4 ab 2", 0)
+    assert cluster.export()["a.weight"].item() == -(1 + 1 + 2 + 2)
+
+
+def train(model, optimizer, steps: int, *, evaluates: bool = False, **options) -> None:
+    run = spareline.Run(model, optimizer, **options)
+    if evaluates:
+        run.evaluate(lambda *_: {"batches": 1}, every=1)
+    for _ in run.batches(lambda _: torch.randn(1), steps=steps):
+        sum(p.sum() for p in optimizer.param_groups[0]["params"]).backward()
+        run.step()
+
+
+def train_parts(layers: list[str], steps: int, **options) -> list[nn.Module]:
+    """Each part has its own layers and a `dropout`, which are returned."""
+    torch.manual_seed(0)
+    parts = [
+        nn.ModuleDict({name: nn.Linear(1, 1) for name in names} | {"dropout": nn.Dropout(0.5)})
+        for names in layers
+    ]
+
+    def on_step(commit: spareline.Commit) -> None:
+        for index, part in enumerate(parts if commit.step == 1 else []):
+            part["dropout"].p = 0.25 / (1 + index)
+
+    optimizer = torch.optim.SGD(nn.ModuleList(parts).parameters())
+    train(parts, optimizer, steps, on_step=on_step, **options)
+    return [part["dropout"] for part in parts]
+
+
+def test_an_evaluation_leaves_no_part_in_eval_mode(stub):
+    assert all(it.training for it in train_parts(["a", "b"], 3, evaluates=True))
+
+
+def test_a_new_host_gets_the_attributes_of_every_part(stub):
+    train_parts(["a", "b"], 2)
+    assert [it.p for it in train_parts(["a", "b"], 3)] == [0.25, 0.125]
+
+
+def test_each_part_inherits_the_attributes_of_the_whole_model(stub, monkeypatch):
+    train_parts(["ab"], 2)
+    start_from_store(monkeypatch, stub)
+    assert [it.p for it in train_parts(["a", "b"], 3)] == [0.25, 0.25]
+
+
+class Counting(torch.optim.SGD):
+    __module__ = "a_library"
+
+    def __init__(self, parameters) -> None:
+        super().__init__(parameters)
+        self.count = 0
+
+    def step(self) -> None:
+        self.count += 1
+
+
+class Wrapper(torch.optim.Optimizer):
+    def __init__(self, inner: torch.optim.Optimizer) -> None:
+        super().__init__(inner.param_groups, inner.defaults)
+        self.inner, self.state = inner, inner.state
+
+    def step(self) -> None:
+        self.inner.step()
+
+
+def test_the_count_of_a_wrapped_optimizer_is_that_of_the_updates(stub):
+    for steps in 2, 5:
+        model = nn.ParameterList([torch.zeros(1)])
+        train(model, optimizer := Wrapper(Counting(model.parameters())), steps)
+        assert optimizer.inner.count == steps
+
+
+def test_a_new_host_has_the_optimizers_entries_in_the_runs_order(stub):
+    def order_after(steps: int) -> list[int]:
+        model = nn.ParameterList([torch.zeros(1), torch.zeros(2)])
+        run = spareline.Run(model, optimizer := torch.optim.Adam(model.parameters()))
+        for _ in run.batches(lambda _: torch.randn(1), steps=steps):
+            (model[1].sum() + (model[0].sum() if run.current_step > 1 else 0)).backward()
+            run.step()
+        return list(map(len, optimizer.state))
+
+    assert order_after(2) == order_after(4) == [2, 1]
