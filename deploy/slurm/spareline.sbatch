@@ -214,7 +214,7 @@ srun "${survive[@]}" --job-name hosts --output "$run_dir/logs/%N.log" \
     bash -c 'machine "$@"' machine "$@" &
 hosts=$!
 
-trap 'spareline stop || true' USR1
+trap 'spareline stop --preempt || true' USR1
 # Pre-emption and scancel signal every process, and the run then saves. This script must outlast that.
 trap : TERM
 # Wait for either step: without coordinators, as when run.toml is refused, the hosts never end.

@@ -2,14 +2,12 @@
 
 import atexit
 import os
-import signal
 import socket
-import threading
 import time
 from ipaddress import ip_address
 from pathlib import Path
 
-from spareline import _native, job, launcher, timeouts, versions
+from spareline import _native, job, launcher, output, signals, timeouts, versions
 from spareline.errors import refusal
 from spareline.tcp_store import StoreServer
 
@@ -75,26 +73,14 @@ class Connection:
         launcher.attach()
         self.store = StoreServer(ip, setting("CREDENTIALS"))
         self.host = _native.Host(options, parameters, facts, steps, self.store.port, job.describe())
-        # A preemption notice then hands the slot over, unless the script has its own handler.
-        if _on_main_thread() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
-            signal.signal(signal.SIGTERM, self._leave)
-            os.register_at_fork(after_in_child=self._release_sigterm)
+        self._sigterm = signals.SigtermListener(self.host.leave)
+        output.outlive_reader()
         atexit.register(self.close)
 
     def close(self) -> None:
         atexit.unregister(self.close)
         self.host.close()
-        self._release_sigterm()
-
-    def _leave(self, *_: object) -> None:
-        # A scheduler may signal both this process and its launcher, which passes the signal on.
-        # So the handler stays.
-        launcher.report("sigterm")
-        self.host.leave()
-
-    def _release_sigterm(self) -> None:
-        if _on_main_thread() and signal.getsignal(signal.SIGTERM) == self._leave:
-            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        self._sigterm.close()
 
 
 def _confine_torch_distributed(ip: str) -> None:
@@ -139,7 +125,3 @@ def ask_to_finish(host: _native.Host, step: int) -> _native.Task.End | None:
             return end
     await_sum(host)
     return None
-
-
-def _on_main_thread() -> bool:
-    return threading.current_thread() is threading.main_thread()

@@ -1,7 +1,10 @@
-"""Tells the launcher when one of the script's own signal handlers is called.
+"""Shares SIGTERM with the script's own handlers, and tells the launcher when one is called.
 
-A script that exits 0 after that may have been pre-empted. Its handler may only have set a flag, so
-nothing shows whether it has skipped its save. The launcher takes such an exit for a kill.
+While this process is a host, SIGTERM always makes it hand over its slot or save. The script's
+handler runs too, but whatever that does to end the script waits until the host has left the run.
+
+A script that exits 0 after a signal may have been pre-empted. Its handler may only have set a flag,
+so nothing shows whether it has skipped its save. The launcher takes such an exit for a kill.
 """
 
 import _signal  # type: ignore[import-not-found]
@@ -9,11 +12,12 @@ import os
 import signal
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from types import FrameType
-from typing import Any
+from typing import Any, NoReturn
 
-from spareline import launcher
+from spareline import _native, launcher
 
 # Schedulers send these as a warning. A script may have other uses for them, so they do not excuse
 # an exit from the loop.
@@ -27,6 +31,59 @@ _pid = 0
 _has_joined = False
 _is_after_loop = False
 _is_unanswered = False
+_listener: "SigtermListener | None" = None
+#: What the script's handler of SIGTERM has raised while this process was a host.
+_put_off: BaseException | None = None
+
+
+class SigtermListener:
+    """Calls `leave` at the first SIGTERM. Until it is closed, none ends the process."""
+
+    def __init__(self, leave: Callable[[], object]) -> None:
+        global _listener
+        read_end, self._pipe = os.pipe()
+        os.set_blocking(self._pipe, False)
+        self._thread = threading.Thread(
+            target=self._listen, args=(read_end, leave), name="sigterm", daemon=True
+        )
+        self._thread.start()
+        _listener = self
+        _watch(signal.SIGTERM)
+        self.go_first()
+
+    def go_first(self) -> None:
+        _native.catch_sigterm(self._pipe, callable(signal.getsignal(signal.SIGTERM)))
+
+    def close(self) -> None:
+        if _listener is self:
+            _stop_listening()
+        if self._thread.is_alive():
+            # A forked child may keep the pipe open.
+            os.write(self._pipe, b"\0")
+            self._thread.join()
+            os.close(self._pipe)
+
+    @staticmethod
+    def _listen(read_end: int, leave: Callable[[], object]) -> None:
+        with open(read_end, "rb", buffering=0) as pipe:
+            while any(pipe.read(1)):
+                launcher.report("sigterm")
+                with suppress(_native.SparelineError):  # The host has just been closed.
+                    leave()
+
+
+def _stop_listening() -> None:
+    global _listener
+    _listener = None
+    _native.release_sigterm()
+
+
+def raise_what_was_put_off() -> None:
+    """The host has left the run, so the script's handler may now have its way."""
+    global _put_off
+    error, _put_off = _put_off, None
+    if error is not None:
+        raise error
 
 
 def watch_set_up() -> None:
@@ -56,7 +113,7 @@ def watch_code_after_loop(*, is_finished: bool) -> None:
 
 def _watch(*numbers: int) -> None:
     global _pid
-    if not launcher.is_present():
+    if not launcher.is_present() and _listener is None:
         return
     _watched.update(numbers)
     _pid, _signal.signal = os.getpid(), _set_watched_handler
@@ -67,10 +124,11 @@ def _watch(*numbers: int) -> None:
 
 
 def _set_watched_handler(number: int, handler: Any, /) -> Any:
-    is_ours = getattr(handler, "__module__", None) == "spareline.connection"
-    if number in _watched and callable(handler) and not (is_ours or isinstance(handler, _Watched)):
+    if number in _watched and callable(handler) and not isinstance(handler, _Watched):
         handler = _Watched(handler)
     earlier = _set_handler(number, handler)
+    if number == signal.SIGTERM and _listener is not None:
+        _listener.go_first()
     return earlier.handler if isinstance(earlier, _Watched) else earlier
 
 
@@ -79,10 +137,27 @@ class _Watched:
     handler: Callable[[int, FrameType | None], object]
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
-        global _is_unanswered
+        global _is_unanswered, _put_off
         # A child inherits the handler, and a pool ends its workers with SIGTERM.
         if os.getpid() == _pid:
             _is_unanswered = True
             if _is_after_loop or (_has_joined and number == signal.SIGTERM):
                 launcher.report("signalled")
-        self.handler(number, frame)
+        if number != signal.SIGTERM or _listener is None:
+            self.handler(number, frame)
+            return
+        # An exception could surface anywhere, even in the middle of an update.
+        exit_at_once, os._exit = os._exit, _exit_later
+        try:
+            self.handler(number, frame)
+        except BaseException as error:
+            _put_off = _put_off or error
+        finally:
+            os._exit = exit_at_once
+
+
+def _exit_later(status: int) -> NoReturn:
+    raise SystemExit(status)
+
+
+os.register_at_fork(after_in_child=_stop_listening)

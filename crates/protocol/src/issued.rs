@@ -36,7 +36,10 @@ impl Command {
             // The checkpoint that was pinned or chosen may be only in the store.
             (Self::ForgetStore, Self::Plan(PlanChange::Pin(_) | PlanChange::Rewind { .. })) => true,
             // A script that fails halts the run even if it is to hold or stop at a later step.
-            (Self::ScriptFailed(_), Self::Hold { .. } | Self::Stop | Self::StopNow) => false,
+            (
+                Self::ScriptFailed(_),
+                Self::Hold { .. } | Self::Stop | Self::StopNow | Self::Preempt,
+            ) => false,
             // A new job leaves a hold as it is.
             (Self::Hold { .. }, Self::NewJob) | (Self::NewJob, Self::Hold { .. }) => false,
             _ => self.subject().is_some() && self.subject() == later.subject(),
@@ -48,6 +51,7 @@ impl Command {
             Self::Hold { .. }
             | Self::Stop
             | Self::StopNow
+            | Self::Preempt
             | Self::Resume
             | Self::NewJob
             | Self::ScriptFailed(_)

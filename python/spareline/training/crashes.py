@@ -6,6 +6,7 @@ from collections.abc import Callable
 import torch
 
 from spareline import launcher
+from spareline._native import has_caught_sigterm
 from spareline.data.batch import BatchId
 from spareline.training.position import Position
 from spareline.training.trainer import Trainer
@@ -45,7 +46,7 @@ class Crashes(launcher.CrashReporter):
 
     def _during(self) -> launcher.Activity:
         group, this = self._trainer.setup.group, self._position.open_pass
-        if not self.is_at_work or (group and group.has_failed):
+        if not self.is_at_work or (group and group.has_failed) or has_caught_sigterm():
             return None
         if this is not None:
             batch_id = this.in_log

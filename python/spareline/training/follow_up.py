@@ -12,7 +12,7 @@ from contextlib import closing, suppress
 import torch
 
 from spareline import launcher
-from spareline._native import Host, Task
+from spareline._native import Host, Task, has_caught_sigterm
 from spareline.errors import GroupBroken
 from spareline.state.initial import InitialState
 from spareline.training.trainer import Trainer
@@ -101,7 +101,7 @@ class FollowUp:
         A `for` loop does not show its error.
         """
         sharding, device = self._trainer.sharding, self._trainer.state.device
-        is_fault = isinstance(error, GroupBroken)
+        is_fault = isinstance(error, GroupBroken) or has_caught_sigterm()
         is_fault |= sharding is not None and sharding.group.router.failure is not None
         is_fault |= error is not None and launcher.is_fault_of_a_machine(error)
         if self._begun is not None and not is_fault:

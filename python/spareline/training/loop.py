@@ -15,14 +15,15 @@ Every other pass goes the same way. Its `Stage` decides what `step` does, and wh
 """
 
 import logging
+import time
 from collections.abc import Callable, Generator
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext, suppress
 from enum import Enum, auto
 from functools import partial
 from typing import Any
 
 from spareline import launcher, signals
-from spareline._native import Done, SparelineError, Task
+from spareline._native import Done, SparelineError, Task, has_caught_sigterm
 from spareline.checks.observer import Observer
 from spareline.connection import ask_to_finish
 from spareline.data.batch import seed_everything
@@ -42,6 +43,7 @@ from spareline.training.update import Commit
 from spareline.training.warmup import WarmUp
 
 _ERROR_LENGTH_MAX = 300
+_CANCEL_POLL_S = 0.05
 
 _log = logging.getLogger(__name__)
 
@@ -105,6 +107,8 @@ class Loop:
         self._raised_in: int | None = None
         #: The step of the latest exchange, if that had a batch of this host's. A trial has none.
         self._trained_in: int | None = None
+        #: It stays set if `step` raises, since a task may then be half done.
+        self._is_in_step = False
 
     def plan_evaluation(self, function: EvaluateShare, every: int, parts: int | None) -> None:
         if self._stage is not Stage.NEW:
@@ -123,9 +127,11 @@ class Loop:
         for name, number in ("steps", steps), ("epochs", epochs):
             if number is not None and number < 1:
                 raise refusal(f"{name} is {number}", "ask for one or more, or leave it out")
-        self._stage, self.position.is_endless = Stage.WARM_UP, steps is None and epochs is None
+        self._stage = Stage.WARM_UP
         try:
             self._feed.open(data, steps, epochs)
+            is_finite = self._feed.stream is not None and self._feed.stream.is_finite
+            self.position.is_endless = self.trainer.last_step is None and not is_finite
             with self._held:
                 self._held.enter_context(self._warmup)
                 while self._stage is not Stage.ENDED:
@@ -144,6 +150,7 @@ class Loop:
             raise
         except GeneratorExit:
             self.follow_up.fail(None)
+            self._stay_for_last_save()
             self.trainer.is_main_group = False
             step = self.position.step
             _log.warning("the script left its loop at step %d, before the run ended", step)
@@ -248,7 +255,7 @@ class Loop:
         batch_id, position.open_pass = position.computed_pass().in_log, None
         if self.link.whereabouts is not None:
             self.link.whereabouts.note_step()
-        commit, has_committed = None, False
+        commit, has_committed, self._is_in_step = None, False, True
         metrics = self.shared_evaluation.with_total(metrics)
         try:
             trainer.overlap.end_pass()
@@ -270,6 +277,7 @@ class Loop:
                     trainer.drop_gradient()
         finally:
             trainer.return_to_loop()
+        self._is_in_step = False
         self.checks.after_step(is_warmup=batch_id is None, has_committed=has_committed)
         commit = trainer.commit if has_committed else commit
         return commit and self.shared_evaluation.after_commit(commit)
@@ -502,7 +510,25 @@ class Loop:
 
     def _leave_unless_finished(self, end: Task.End) -> None:
         self.trainer.is_main_group = end.is_main_group
-        self.position.leave_unless_finished(end, self.trainer.last_step)
+        try:
+            self.position.leave_unless_finished(end, self.trainer.last_step)
+        except RunExit:
+            signals.raise_what_was_put_off()
+            raise
+
+    def _stay_for_last_save(self) -> None:
+        """The body may raise or exit because of a SIGTERM, on all hosts at once."""
+        if not (has_caught_sigterm() and self._stage is Stage.COMPUTE) or self._is_in_step:
+            return
+        # The script is ending already, for a reason of its own.
+        with suppress(BaseException):
+            is_asked_for_pass = self.position.open_pass is not None
+            while is_asked_for_pass or isinstance(self._serve(), Task.Compute | Task.Repeat):
+                with self.link.snapshots.script_waiting(nullcontext):
+                    while not self.link.host.cancelled():
+                        time.sleep(_CANCEL_POLL_S)
+                self._waiting, is_asked_for_pass = None, False
+                self.link.host.answer(Done.Failed())
 
     def _close(self) -> None:
         self._stage = Stage.ENDED
@@ -536,6 +562,8 @@ class Loop:
                 return self._drop_pass
         elif sharding is not None and sharding.is_caused_by_a_lost_rank(error):
             return partial(self._discard_pass, Done.Failed())
+        elif has_caught_sigterm():
+            pass  # The signal may have ended a process that the pass needs, so the batch is sound.
         elif blamed is not None and blamed.in_log is not None:
             report_bad_batch("the step", blamed.in_log, error)
             return partial(self._discard_pass, Done.Raised())

@@ -34,7 +34,7 @@ class Position:
     assigned_group: int | None = None
     #: By how much the log's numbers exceed those of the updates, as far as this host knows.
     unused_steps: int = 0
-    #: The script names no end, so a stop is its end.
+    #: The script names no end, so an operator's stop is its end.
     is_endless: bool = False
     #: The pass that the body is computing, until it calls `step`.
     open_pass: Pass | None = None
@@ -70,9 +70,8 @@ class Position:
             self.step, self.log_step = end.final_updates, end.step
             return
         is_at_last_step = last_step is not None and end.step - self.unused_steps >= last_step
-        if not (
-            end.is_finished or self.is_endless or (is_at_last_step and not end.has_final_state)
-        ):
+        is_its_end = end.is_finished or (self.is_endless and not end.is_preempted)
+        if not (is_its_end or (is_at_last_step and not end.has_final_state)):
             raise RunExit(ExitReason.STOPPED_EARLY)
         if not end.has_final_state:
             raise RunExit(ExitReason.NO_FINAL_WEIGHTS)

@@ -13,7 +13,7 @@ use anyhow::bail;
 use clap::builder::BoolishValueParser;
 use spareline_coordinator::{
     admin::{Addressee, Client, Error},
-    status::{Detail, Status},
+    status::{Detail, State, Status},
 };
 use spareline_net::{Network, Role, Security};
 use spareline_node::{HISTORY_LIMIT, StopSignal, StopSignals, launch_time, local::Port};
@@ -103,7 +103,10 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             .only_for(Addressee::named_in(&file));
         let status = tokio::select! {
             status = status_of(&client, args.cluster.addressee(&file)) => status?,
-            _ = signals.next() => return Ok(Exit::Success),
+            _ = signals.next() => bail!(
+                "no leader has answered, so it is not known whether the run is saved\n\n\
+                 hint: no host was started; start the job again"
+            ),
         };
         // It is no refusal, because the run may be training and need these hosts.
         if let Some(why) = status.checkpoints.store_location.as_deref().and_then(Store::refusal_of)
@@ -194,6 +197,8 @@ async fn supervise(
     let (mut status, mut is_draining, mut has_failed) = (Status::default(), false, false);
     let (mut heard_at, mut fetched_at) = (Instant::now(), Instant::now());
     let (mut polls, mut deadline) = (poll(client.clone()), StopDeadline::default());
+    // Whether the last leader has left the run held and saved, as it does before its majority goes.
+    let mut is_at_rest = false;
     loop {
         machine.start_due(|_| true)?;
         let signal = tokio::select! {
@@ -221,6 +226,11 @@ async fn supervise(
         {
             status = polled;
         }
+        if status.current {
+            is_at_rest = status.state == State::Held
+                && !status.is_finished
+                && status.checkpoints.shortfall(status.step).is_none();
+        }
         if is_draining && is_news {
             deadline.check(Instant::now(), &status)?;
         }
@@ -231,11 +241,16 @@ async fn supervise(
         for (index, exit) in exits {
             has_failed |= machine.nodes[index].has_ended() && !exit.success();
         }
-        if is_fresh && status.current && machine.is_done() {
+        // These hosts may have died in a stop, which other machines' hosts have yet to save.
+        let awaits_stop = is_draining && status.stopping.is_some();
+        if is_fresh && status.current && machine.is_done() && !awaits_stop {
             break;
         } else if status.current || !machine.hosts().all(Node::has_ended) {
             heard_at = Instant::now();
         } else if heard_at.elapsed() > if is_draining { STATUS_TIMEOUT } else { SILENCE_MAX } {
+            if is_draining && is_at_rest {
+                return Ok(Exit::Success);
+            }
             status = machine.last_word().filter(|_| is_draining).ok_or_else(no_verdict)?.clone();
             break;
         }

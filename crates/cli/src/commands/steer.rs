@@ -96,7 +96,14 @@ pub enum Command {
     ///
     /// With --wait it exits 1 unless the last step has reached the disks and the store.
     #[command(after_help = "Example:\n  spareline stop --config run.toml --wait")]
-    Stop(Options),
+    Stop {
+        /// The job is out of time, and a later one goes on. Like SIGTERM, this never runs the script's
+        /// code after its loop
+        #[arg(long)]
+        preempt: bool,
+        #[command(flatten)]
+        options: Options,
+    },
     /// Let coordinators go on although their log may have lost its last entries
     ///
     /// A majority that restarts with old or empty disks waits, since going on could commit a step
@@ -122,7 +129,7 @@ pub struct Options {
 }
 
 pub fn run(command: Command) -> anyhow::Result<Exit> {
-    use spareline_protocol::Command::{Hold, Plan, Resume};
+    use spareline_protocol::Command::{Hold, Plan, Preempt, Resume, Stop};
 
     runtime::block_on(async {
         match command {
@@ -205,7 +212,9 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                     |status: &Status| matches!(status.state, State::Training | State::Reduced);
                 options.send(Resume, "the run may go on", trains).await
             }
-            Command::Stop(options) => stop(&options).await,
+            Command::Stop { preempt, options } => {
+                stop(&options, if preempt { Preempt } else { Stop }).await
+            }
             Command::AcceptLoss { yes, cluster } => accept_loss(&cluster.client()?, yes).await,
         }
     })?;
@@ -275,10 +284,10 @@ pub async fn announce_job(client: &Client, began_at: LogId, resumes: bool) -> Re
     Ok(())
 }
 
-async fn stop(options: &Options) -> anyhow::Result<()> {
+async fn stop(options: &Options, command: spareline_protocol::Command) -> anyhow::Result<()> {
     let client = options.cluster.client()?;
     let before = if options.wait { Some(client.status(Detail::Hosts).await?) } else { None };
-    client.command(spareline_protocol::Command::Stop).await?;
+    client.command(command).await?;
     eprintln!("the run will save and stop");
     if let Some(before) = before {
         let status = options.watch(|status| status.state == State::Stopped).await?;

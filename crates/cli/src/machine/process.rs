@@ -187,8 +187,9 @@ impl Node {
         // The process is not collected yet, so that its ID still names its group.
         let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         let status = waitid(WaitId::Pid(Pid::from_child(child)), peek).ok()??;
-        // A scheduler's SIGTERM ends a shell at once, while the script has yet to save.
-        if status.terminating_signal() == Some(Signal::TERM.as_raw()) && self.script().is_some() {
+        // A scheduler's SIGTERM ends a wrapper at once, or makes it exit, while the script has yet to
+        // save.
+        if status.terminating_signal() != Some(Signal::KILL.as_raw()) && self.script().is_some() {
             return None;
         }
         self.end()

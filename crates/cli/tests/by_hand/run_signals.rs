@@ -34,6 +34,12 @@ impl Job {
         let path = dir.path().join("stderr");
         mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
         let pipe = open(&path, OFlags::RDWR | OFlags::NONBLOCK, Mode::empty()).unwrap().into();
+        let job = Self { launcher: Self::launch(&dir), dir, pipe, printed: Vec::new() };
+        job.until("it trains", |it| it.state == State::Training && it.step.0 > 3);
+        job
+    }
+
+    fn launch(dir: &TempDir) -> Child {
         let deadlines = DEADLINES.map(|key| format!("--set timeouts.{key}=60")).join(" ");
         let line = format!(
             "run --dir run --coordinators 1 --checkpoint-every 0 {deadlines} --python /bin/sh host.sh"
@@ -41,14 +47,11 @@ impl Job {
         let host = r#"exec "$1" host --parameters 1000 --compute-ms 30 \
                       --dir "$SPARELINE_DIR/$SPARELINE_NAME""#;
         fs::write(dir.path().join("host.sh"), host).unwrap();
-        let launcher = spareline(dir.path(), &line)
+        spareline(dir.path(), &line)
             .arg(env!("CARGO_BIN_EXE_spareline"))
-            .stderr(File::options().write(true).open(path).unwrap())
+            .stderr(File::options().write(true).open(dir.path().join("stderr")).unwrap())
             .spawn()
-            .unwrap();
-        let job = Self { dir, launcher, pipe, printed: Vec::new() };
-        job.until("it trains", |it| it.state == State::Training && it.step.0 > 3);
-        job
+            .unwrap()
     }
 
     /// Also returns the step after which the run is held. The launcher has seen that.
@@ -169,4 +172,39 @@ fn the_steps_are_written_although_the_coordinators_go_right_after_their_last_sta
     kill_process(coordinator, Signal::TERM).unwrap();
     until_in_state(coordinator, 'Z');
     assert_eq!(job.ends_saved(0), held_at);
+}
+
+#[test]
+fn ctrl_c_saves_a_held_run() {
+    let (mut job, held_at) = Job::held();
+    kill_process(job.launcher(), Signal::INT).unwrap();
+    assert_eq!(job.ends_saved(130), held_at);
+}
+
+#[test]
+fn a_signal_saves_the_steps_of_a_job_that_was_killed() {
+    for signal in [Signal::INT, Signal::TERM] {
+        let (mut job, held_at) = Job::held();
+        let nodes = ["c0", "h0", "h1"].map(|name| job.node(name));
+        job.launcher.kill().unwrap();
+        job.launcher.wait().unwrap();
+        nodes.into_iter().for_each(|node| until_in_state(node, 'Z'));
+        job.printed();
+        job.printed.clear();
+        job.launcher = Job::launch(&job.dir);
+        job.until_printed(&format!("step {held_at} "));
+        kill_process(job.launcher(), signal).unwrap();
+        assert_eq!(job.ends_saved(130), held_at);
+    }
+}
+
+#[test]
+fn a_second_ctrl_c_that_cuts_the_save_short_fails_the_job() {
+    let (mut job, held_at) = Job::held();
+    ["h0", "h1"].into_iter().for_each(|name| freeze(job.node(name)));
+    kill_process(job.launcher(), Signal::INT).unwrap();
+    job.until_printed("Ctrl-C again");
+    kill_process(job.launcher(), Signal::INT).unwrap();
+    assert_eq!(job.launcher.wait().unwrap().code(), Some(1));
+    assert!(job.printed().contains(&format!("step {held_at} did not reach the store")));
 }

@@ -53,7 +53,10 @@ pub enum CoordinatorMessage {
         term: Option<u64>,
     },
     /// The sender has had a SIGTERM, and asks for the receiver's plans.
-    WantsToGo,
+    WantsToGo {
+        /// No majority has answered that it stays, so the run is to be held and saved.
+        is_needed: bool,
+    },
     Plans(Plans),
 }
 
@@ -64,4 +67,6 @@ pub struct Plans {
     pub stays: bool,
     /// It leads, and hosts have had a SIGTERM or a stop is under way.
     pub is_seeing_hosts_off: bool,
+    /// It leads, and is saving the run because the majority is about to go.
+    pub is_saving: bool,
 }

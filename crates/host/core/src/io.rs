@@ -165,6 +165,8 @@ pub enum Effect {
         finished_after: Option<u64>,
         /// Whether what follows the last step may be unfinished.
         is_owed: bool,
+        /// Whether the run was stopped only because its job was ending.
+        is_preempted: bool,
     },
     /// The host has no more work, and its process should exit.
     End(Ending),

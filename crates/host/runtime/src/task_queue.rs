@@ -27,6 +27,8 @@ pub struct RunResult {
     pub finished_after: Option<u64>,
     /// Whether what follows the last step may be unfinished.
     pub is_owed: bool,
+    /// Whether the run was stopped only because its job was ending.
+    pub is_preempted: bool,
 }
 
 use crate::early_blocks::EarlyBlocks;

@@ -177,12 +177,14 @@ impl Host {
     #[pyo3(signature = (on_idle=None))]
     fn next_task(&self, py: Python<'_>, on_idle: Option<&Bound<'_, PyAny>>) -> PyResult<Task> {
         let host = self.running()?;
+        super::sigterm::keep_catching_sigterm();
         let end = |step, is_finished| Task::End {
             step,
             is_finished,
             has_final_state: host.result().is_some(),
             final_updates: host.result().and_then(|it| it.finished_after),
             is_owed: host.result().is_some_and(|it| it.is_owed),
+            is_preempted: host.result().is_some_and(|it| it.is_preempted),
             is_main_group: host.result().is_some_and(|it| it.is_main_group),
         };
         loop {

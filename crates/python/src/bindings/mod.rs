@@ -9,6 +9,7 @@ mod memory;
 mod peer;
 mod privacy;
 mod roster;
+mod sigterm;
 mod snapshot;
 mod stacks;
 mod task;
@@ -43,6 +44,7 @@ mod _native {
         peer::Peer,
         privacy::{Seal, own_folder},
         roster::Roster,
+        sigterm::{catch_sigterm, has_caught_sigterm, release_sigterm},
         snapshot::{Snapshot, View},
         task::{Assignment, BuiltModel, Done, GroupMembers, Origin, Task},
         tensors::{Sum, read_shard},

@@ -93,7 +93,7 @@ pub enum Task {
         samples: u64,
     },
     /// The host has no more work: the run stopped after `step`, or goes on without this host.
-    #[pyo3(constructor = (step, is_finished, has_final_state, final_updates, is_main_group, is_owed = false))]
+    #[pyo3(constructor = (step, is_finished, has_final_state, final_updates, is_main_group, is_owed = false, is_preempted = false))]
     End {
         step: Option<u64>,
         /// Whether a script asked for the stop.
@@ -106,6 +106,8 @@ pub enum Task {
         is_main_group: bool,
         /// Whether what follows `step` may be unfinished.
         is_owed: bool,
+        /// Whether the run was stopped only because its job was ending.
+        is_preempted: bool,
     },
 }
 

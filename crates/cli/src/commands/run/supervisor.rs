@@ -226,7 +226,7 @@ impl<'a> Supervisor<'a> {
             };
             match self.advance_stop(stop, signal, signals).await? {
                 Some(next) => stop = next,
-                None => return Ok(Exit::Interrupted),
+                None => return self.break_off().await,
             }
             self.poll().await?;
             self.announce().await;
@@ -258,6 +258,21 @@ impl<'a> Supervisor<'a> {
         Ok(exit)
     }
 
+    /// Ends the job without waiting for a stop. It fails unless the last step is saved all the same.
+    async fn break_off(&mut self) -> anyhow::Result<Exit> {
+        // No step may commit after the status that is judged.
+        self.machine.nodes.iter_mut().filter(|node| node.is_host()).for_each(Node::kill);
+        let client = self.client.clone().with_timeout(QUIET_WAIT);
+        let status = client.current_status(Detail::Summary).await.map_err(|_| no_verdict())?;
+        match status.checkpoints.shortfall(status.step) {
+            None => Ok(Exit::Interrupted),
+            Some(shortfall) => Err(anyhow!(
+                "the job was interrupted, and {shortfall}\n\n\
+                 hint: keep the run's folder; the same command resumes the run"
+            )),
+        }
+    }
+
     /// Tells the leader, once there is one, that somebody has started this job.
     async fn announce(&mut self) {
         if self.is_announced || !self.status.current {
@@ -285,7 +300,7 @@ impl<'a> Supervisor<'a> {
         signals: &mut StopSignals,
     ) -> anyhow::Result<Option<Stop>> {
         // Training may have begun since the last answer, and must then be saved.
-        if stop == Stop::NotAsked && self.is_announced && signal.is_some_and(|it| !self.saves(it)) {
+        if stop == Stop::NotAsked && signal.is_some_and(|it| !self.saves(it)) {
             let request = async |it: Client| it.current_status(Detail::Hosts).await;
             let Some(status) = self.ask_leader(signals, request).await? else { return Ok(None) };
             self.observe(status);
@@ -293,7 +308,13 @@ impl<'a> Supervisor<'a> {
         Ok(match (stop, signal) {
             (Stop::NotAsked, Some(signal)) if self.saves(signal) => {
                 eprintln!("finishing the step and saving; Ctrl-C again stops at once");
-                let sent = self.ask_leader(signals, async |it| it.command(Command::Stop).await);
+                // The job's announcement would undo a stop that came before it.
+                self.announce().await;
+                let command = match signal {
+                    StopSignal::Interrupt => Command::Stop,
+                    StopSignal::Terminate => Command::Preempt,
+                };
+                let sent = self.ask_leader(signals, async |it| it.command(command).await);
                 sent.await?.map(|()| Stop::AfterThisStep)
             }
             (Stop::NotAsked, Some(_)) | (_, Some(StopSignal::Interrupt)) => None,
@@ -311,11 +332,15 @@ impl<'a> Supervisor<'a> {
         })
     }
 
-    /// After Ctrl-C somebody is waiting, so only a run that is training is saved. A scheduler may give
-    /// the next job other machines, so after SIGTERM any step of this job is.
+    /// Whether a stop has anything to save. After SIGTERM, the code after the loop may finish too.
     fn saves(&self, signal: StopSignal) -> bool {
-        matches!(self.status.state, State::Training | State::Reduced)
-            || self.has_trained && signal == StopSignal::Terminate
+        let Status { state, step, ref checkpoints, .. } = self.status;
+        let may_be_unsaved = match state {
+            State::Training | State::Reduced | State::Held => true,
+            State::Stopped | State::Halted => false,
+            _ => checkpoints.shortfall(step).is_some(),
+        };
+        may_be_unsaved || self.has_trained && signal == StopSignal::Terminate
     }
 
     fn start_due(&mut self, may_start: fn(&Node) -> bool) -> anyhow::Result<()> {

@@ -125,6 +125,10 @@ impl Leader {
         admission::on_hung_up(&mut self.shared.context(run_state), name);
     }
 
+    pub(crate) fn on_majority_leaving(&mut self, run_state: &RunState) {
+        self.job.suspension.on_majority_leaving(&mut self.shared.context(run_state));
+    }
+
     pub(crate) fn on_command(
         &mut self,
         run_state: &RunState,
@@ -153,6 +157,7 @@ impl Leader {
             Command::Hold { after } => Ok(run_state.hold_entry(after, false)),
             Command::Stop => Ok(run_state.hold_entry(None, true)),
             Command::StopNow => Ok(run_state.hold_entry(Some(run_state.committed()), true)),
+            Command::Preempt => Ok(run_state.preempt_entry()),
             Command::ScriptFailed(error) => {
                 self.verification.note_error(run_state, &error);
                 match self.job.on_script_error(cx.view(), error) {

@@ -67,6 +67,11 @@ impl Leader {
         job::is_seeing_hosts_off(self.view(now, run_state))
     }
 
+    /// Whether coordinators that are about to go should wait for a save.
+    pub fn is_saving_for_coordinators(&self, now: Now) -> bool {
+        self.job.suspension.is_saving(self.shared.clock.without_stalls(now))
+    }
+
     /// For a stop that is under way, the longest that one leader takes from the signals to the last
     /// save, and the longest that it lets that save stand still.
     pub fn stop_limits(&self, now: Now, run_state: &RunState) -> Option<(Duration, Duration)> {

@@ -57,6 +57,8 @@ pub enum Event {
     Addresses(Vec<String>),
     /// Let another coordinator lead, if this one does.
     HandOver,
+    /// A coordinator that the majority needs is about to go. It is repeated until that has gone.
+    MajorityLeaving,
     /// An operator begins this run. Ask [`may_init`](spareline_consensus::Replica::may_init) first.
     Init(RunId),
     /// A manifest in the store proves that an entry was committed. A coordinator whose log lacks it

@@ -155,6 +155,11 @@ impl Coordinator {
             // The runtime has asked the replica beforehand whether it would decline these.
             Event::Init(run) => _ = self.replica.init(run),
             Event::HandOver => _ = self.replica.hand_over(None),
+            Event::MajorityLeaving => {
+                if let Some((leader, run_state)) = self.leading() {
+                    leader.on_majority_leaving(run_state);
+                }
+            }
             Event::AcceptLoss => _ = self.replica.accept_loss(),
             // The log may have been set aside while the snapshot was made.
             Event::Snapshot(log_id, data) if self.replica.holds(log_id) => {

@@ -120,6 +120,8 @@ impl RunState {
                 self.stop_after(step, false);
                 self.set_participants(self.participants.clone(), false, out);
             }
+            Entry::Suspend(is_on) => self.suspend(is_on, out),
+            Entry::Preempt(step) => self.preempt(step, out),
             Entry::Finish(step) if step == self.committed() => {
                 self.finish(step);
                 self.set_participants(GroupSet::default(), true, out);
@@ -212,6 +214,7 @@ impl RunState {
         } else {
             self.note_end(main_group, with_result);
         }
+        let is_preempted = self.endings.is_preempted;
         self.dismiss_all(ending(step), out);
         let finished_after = self.is_finished().then(|| self.updates_after(step));
         let is_owed = self.debt().is_some();
@@ -221,6 +224,7 @@ impl RunState {
             main_group,
             finished_after,
             is_owed,
+            is_preempted,
         });
     }
 

@@ -25,8 +25,13 @@ impl RunState {
     /// Whether the run has reached a hold or its last step. A replay is never held before its end.
     pub fn is_held(&self) -> bool {
         let limits = [self.last_step(), self.endings.held_after, self.endings.stop_after];
-        self.position == self.committed()
-            && (self.finishing || limits.into_iter().flatten().any(|limit| self.position >= limit))
+        let is_at_limit = limits.into_iter().flatten().any(|limit| self.position >= limit);
+        self.position == self.committed() && (self.finishing || self.is_suspended() || is_at_limit)
+    }
+
+    /// Whether no step may commit, because a majority of the coordinators is about to go.
+    pub fn is_suspended(&self) -> bool {
+        self.endings.is_suspended
     }
 
     /// The entry that holds the run after this step, or else as soon as no work is lost.
@@ -34,12 +39,20 @@ impl RunState {
     /// A stop lets one more step begin, if the next job can be compared with its passes. The leader
     /// ends that step as soon as those are under way.
     pub fn hold_entry(&self, after: Option<Step>, then_stop: bool) -> Entry {
+        Entry::Hold { after: after.unwrap_or_else(|| self.soonest_hold(then_stop)), then_stop }
+    }
+
+    /// The entry that stops the run as soon as an operator's stop would, for a job that is ending.
+    pub fn preempt_entry(&self) -> Entry {
+        Entry::Preempt(self.soonest_hold(true))
+    }
+
+    fn soonest_hold(&self, then_stop: bool) -> Step {
         let has_extra_step = then_stop
             && self.are_next_passes_comparable()
             && !self.stops_by(self.committed().next());
         let steps = u64::from(self.phase() == Phase::Training) * (1 + u64::from(has_extra_step));
-        let soon = Step(self.committed().0 + steps);
-        Entry::Hold { after: after.unwrap_or(soon), then_stop }
+        Step(self.committed().0 + steps)
     }
 
     /// The entry after which a job must have started in order to be new, if the run has ended or its
@@ -147,6 +160,18 @@ impl RunState {
         self.endings.held_after = Some(step);
     }
 
+    pub(super) fn suspend(&mut self, is_on: bool, out: &mut Vec<Change>) {
+        self.endings.is_suspended = is_on;
+        self.set_participants(self.participants.clone(), false, out);
+    }
+
+    pub(super) fn preempt(&mut self, step: Step, out: &mut Vec<Change>) {
+        let is_first = self.endings.stop_after.is_none();
+        self.stop_after(step, true);
+        self.endings.is_preempted |= is_first;
+        self.set_participants(self.participants.clone(), false, out);
+    }
+
     pub(super) fn stop_after(&mut self, step: Step, is_operators: bool) {
         self.endings.is_stop_wanted = true;
         self.endings.is_operators_stop |= is_operators;
@@ -155,6 +180,7 @@ impl RunState {
             Some(_) => self.endings.ended_by = Some(self.log_id),
             // A scheduler may start the next job before its stop is over, or kill this one first.
             None if self.endings.stop_after.replace(step).is_none() => {
+                self.endings.is_preempted = !is_operators;
                 self.endings.ended_by = Some(self.log_id);
             }
             None => {}
@@ -168,7 +194,7 @@ impl RunState {
         if !self.is_job_ending() || !matches!(self.ending, Some(Ending::Stopped(_))) {
             self.endings.ended_by = Some(self.log_id);
         }
-        self.endings.stop_after = None;
+        (self.endings.stop_after, self.endings.is_suspended) = (None, false);
     }
 
     pub(super) fn announce_job(&mut self) {

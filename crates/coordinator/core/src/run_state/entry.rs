@@ -189,6 +189,11 @@ pub enum Entry {
         /// What becomes of the debt.
         how: super::Settlement,
     },
+    /// Holds the run at its last commit, because a majority of the coordinators is about to go, or
+    /// lifts that hold.
+    Suspend(bool),
+    /// Like an operator's stop after this step, but for a job that has run out of time.
+    Preempt(Step),
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.

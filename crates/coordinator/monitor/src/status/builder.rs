@@ -484,6 +484,10 @@ fn of_run(status: &Status, run_state: &RunState) -> Diagnosis {
             format!("replaying the log: at step {} of {step}", run_state.position()),
             None,
         ),
+        Phase::Held if run_state.is_suspended() => {
+            let summary = format!("held after step {step}, because the coordinators are going");
+            (State::Held, summary, Some("it goes on once they have restarted".into()))
+        }
         Phase::Held => {
             let hint = "`spareline resume` lets it go on";
             (State::Held, format!("an operator holds the run after step {step}"), Some(hint.into()))

@@ -304,7 +304,10 @@ impl Driver {
             Input::Peer(peer, CoordinatorMessage::Echo { probe, term }) => {
                 self.admin_handler.hear(peer, probe, term)
             }
-            Input::Peer(peer, CoordinatorMessage::WantsToGo) => {
+            Input::Peer(peer, CoordinatorMessage::WantsToGo { is_needed }) => {
+                if is_needed {
+                    self.feed(Event::MajorityLeaving).await;
+                }
                 self.send_to_peer(peer, CoordinatorMessage::Plans(self.plans()))
             }
             Input::Peer(peer, CoordinatorMessage::Plans(plans)) => {
@@ -345,11 +348,17 @@ impl Driver {
             leading
                 .is_some_and(|(leader, run_state)| leader.is_seeing_hosts_off(it.now(), run_state))
         };
+        let is_saving = |it: &Instance| {
+            it.coordinator
+                .leader()
+                .is_some_and(|leader| leader.is_saving_for_coordinators(it.now()))
+        };
         let votes =
             self.instance.as_ref().is_ok_and(|it| it.coordinator.replica().gated().is_none());
         Plans {
             stays: votes && !self.is_signalled(),
             is_seeing_hosts_off: self.instance.as_ref().is_ok_and(is_seeing_hosts_off),
+            is_saving: self.instance.as_ref().is_ok_and(is_saving),
         }
     }
 
@@ -357,8 +366,14 @@ impl Driver {
         let Some(mut departure) = self.departure.take() else { return };
         let now = Instant::now();
         if departure.ask(now) {
+            let is_needed = departure.is_needed(now);
+            if is_needed {
+                self.feed(Event::MajorityLeaving).await;
+            }
             departure.hear(now, self.peers.me, Plans { stays: false, ..self.plans() });
-            self.peers.others().for_each(|it| self.send_to_peer(it, CoordinatorMessage::WantsToGo));
+            for peer in self.peers.others() {
+                self.send_to_peer(peer, CoordinatorMessage::WantsToGo { is_needed });
+            }
         }
         let step = self.run_state().map(|it| it.timings().step).unwrap_or_default();
         if departure.may_go(now, self.peers.majority(), self.links.last_open_at(), step) {

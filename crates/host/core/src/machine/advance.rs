@@ -58,7 +58,13 @@ impl Host {
             at.step == settled.step && settled.digests.get(at.rank.index()) == Some(&digest);
         let is_main_group = self.view.member_of().is_some_and(|it| Some(it) == settled.main_group);
         let (finished_after, is_owed) = (settled.finished_after, settled.is_owed);
-        is_final.then_some(Effect::FinalState { is_main_group, finished_after, is_owed })
+        let is_preempted = settled.is_preempted;
+        is_final.then_some(Effect::FinalState {
+            is_main_group,
+            finished_after,
+            is_owed,
+            is_preempted,
+        })
     }
 
     /// If the optimizer calls collectives, a rank cannot apply steps until its process group has

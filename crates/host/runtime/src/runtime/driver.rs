@@ -210,9 +210,14 @@ impl Driver {
                 self.log_index = log_id.index;
             }
             Effect::Record(log_id, record) => self.record(log_id, &record),
-            Effect::FinalState { is_main_group, finished_after, is_owed } => self
-                .task_queue
-                .set_result(crate::RunResult { is_main_group, finished_after, is_owed }),
+            Effect::FinalState { is_main_group, finished_after, is_owed, is_preempted } => {
+                self.task_queue.set_result(crate::RunResult {
+                    is_main_group,
+                    finished_after,
+                    is_owed,
+                    is_preempted,
+                })
+            }
             // A drill ends its hosts itself, once it has read the state that the run halted with.
             Effect::End(Ending::Failed(why)) if self.context.hooks.is_on() => {
                 tracing::error!(cause = why.cause, "this host has no more work");

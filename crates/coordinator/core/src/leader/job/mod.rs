@@ -4,6 +4,7 @@ mod epilogue;
 mod last_replay;
 mod script_errors;
 mod stop;
+mod suspension;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,12 +17,14 @@ use self::{
     epilogue::EpilogueWatch,
     script_errors::{MachineErrors, ScriptErrors},
     stop::Stop,
+    suspension::Suspension,
 };
 use super::{View, context::Context, recovery::Recovery, verification::Verification};
 use crate::run_state::{Change, Entry, RunState};
 
 pub(super) struct Job {
     stop: Stop,
+    pub suspension: Suspension,
     /// The hosts whose scripts wait for a request to finish to be logged, with the step of each.
     finish_requests: BTreeMap<HostId, Step>,
     script_errors: ScriptErrors,
@@ -33,6 +36,7 @@ impl Job {
     pub fn new(now: Now) -> Self {
         Self {
             stop: Stop::default(),
+            suspension: Suspension::new(now),
             finish_requests: BTreeMap::new(),
             script_errors: ScriptErrors::default(),
             machine_errors: MachineErrors::default(),
@@ -47,7 +51,7 @@ impl Job {
         recovery: &mut Recovery,
         verification: &mut Verification,
     ) -> Option<Entry> {
-        self.stop.propose(cx, recovery, verification)
+        self.suspension.propose(cx).or_else(|| self.stop.propose(cx, recovery, verification))
     }
 
     pub fn inherit_stop(&mut self, now: Now, run_state: &RunState, asked_by: LogId, age: Duration) {
@@ -109,7 +113,9 @@ impl Job {
             Change::Resumed | Change::Reopened => {
                 (self.script_errors, self.machine_errors) = Default::default()
             }
-            Change::Ended(_) => self.epilogue = EpilogueWatch::new(now),
+            Change::Ended(_) => {
+                (self.epilogue, self.suspension) = (EpilogueWatch::new(now), Suspension::new(now))
+            }
             _ => {}
         }
     }

@@ -116,6 +116,7 @@ impl Storage {
             paused: view.is_paused(),
             // If every live host has had a SIGTERM, this may be the last save although no stop follows.
             stopping: run_state.phase() == Phase::Stopping
+                || run_state.is_suspended() && run_state.is_held()
                 || view.is_job_ending() && !view.is_asked_to_stop(),
             step_time: view.timing().step.get(),
             hosts: &hosts,

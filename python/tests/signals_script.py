@@ -1,0 +1,69 @@
+"""Trains without an end, prints each step, and treats SIGTERM in the way that a test names."""
+
+import ctypes
+import multiprocessing
+import os
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import torch
+
+import spareline
+
+out, kind = Path(sys.argv[1]), sys.argv[2]
+flags: list[bool] = []
+
+
+def die_of_it(*_: object) -> None:
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    signal.raise_signal(signal.SIGTERM)
+
+
+HANDLERS = {
+    "note": lambda *_: (out / "handled").touch(),
+    "exit": lambda *_: sys.exit(143),
+    "exit at once": lambda *_: os._exit(0),
+    "die": die_of_it,
+    "ignore": signal.SIG_IGN,
+    "break": lambda *_: flags.append(True),
+}
+if kind in HANDLERS:
+    signal.signal(signal.SIGTERM, HANDLERS[kind])
+shared = multiprocessing.get_context("fork").Manager().list() if kind == "manager" else []
+
+
+def on_step(commit: spareline.Commit) -> None:
+    print(commit.step)
+    if kind == "late":
+        signal.signal(signal.SIGTERM, HANDLERS["exit"])
+    elif kind == "native":
+        ctypes.CDLL(None).signal(signal.SIGTERM, ctypes.CDLL(None)._exit)
+
+
+def train() -> None:
+    torch.manual_seed(0)
+    model = torch.nn.Linear(4, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.01), on_step=on_step)
+    if kind == "stream":
+        data = spareline.Stream(
+            lambda it: (torch.ones(8, 4) / (1 + it.index) for _ in range(10**6)), epochs=3
+        )
+    else:
+        data = torch.utils.data.DataLoader(torch.randn(64, 4), batch_size=8)
+    for batch in run.batches(data):
+        time.sleep(0.02)
+        len(shared)
+        model(batch).square().mean().backward()
+        run.step()
+        if flags:
+            break
+    (out / "published").touch()
+
+
+if kind == "thread":
+    ThreadPoolExecutor().submit(train).result()
+else:
+    train()

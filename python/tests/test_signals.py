@@ -1,0 +1,98 @@
+"""A signal saves the last step whatever the script does with it, and publishes no model."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+from cluster import PATIENCE_S, Cluster
+from cluster.processes import family
+from test_launchers import Machines, machines  # noqa: F401
+from test_preemption import stored_step, terminate
+
+SCRIPT = Path(__file__).with_name("signals_script.py")
+
+
+def start(machines: Machines, kind: str, wrapper: str = "") -> list[int]:  # noqa: F811
+    """Returns the processes of a machine whose two groups train."""
+    machines.begin("groups=2", "checkpoint_every_steps=0", f"store={machines.dir / 'store'}")
+    shell = ("--no-python", "bash", "-c", wrapper, "train.sh", sys.executable) if wrapper else ()
+    launcher = machines.add("a", 2, *shell, SCRIPT, machines.out, kind)
+    machines.train(groups=2)
+    return family(launcher.pid)
+
+
+def assert_saved(machines: Machines) -> None:  # noqa: F811
+    assert machines.nodes["a"].wait(PATIENCE_S) == 0, machines.output()
+    assert stored_step(machines) == max(machines.commits())
+    assert not (machines.out / "published").exists()
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "note",
+        "exit",
+        "exit at once",
+        "die",
+        "ignore",
+        "break",
+        "late",
+        "native",
+        "thread",
+        "manager",
+    ],
+)
+def test_no_handler_and_no_child_keeps_sigterm_from_saving(machines: Machines, kind: str):  # noqa: F811
+    terminate(start(machines, kind), gap_s=0)
+    assert_saved(machines)
+    assert (machines.out / "handled").exists() == (kind == "note")
+
+
+def test_the_script_outlives_the_reader_of_its_output(machines: Machines):  # noqa: F811
+    pids = start(machines, "plain", '"$@" 2>&1 | tee /dev/null')
+    terminate([it for it in pids if Path(f"/proc/{it}/comm").read_text() == "tee\n"], gap_s=0)
+    machines.train(groups=2)
+    terminate(pids, gap_s=0)
+    assert_saved(machines)
+    assert "nothing reads the script's output" in machines.output()
+
+
+def test_the_script_outlives_a_wrapper_that_traps_the_signal(machines: Machines):  # noqa: F811
+    terminate(start(machines, "plain", 'trap "exit 143" TERM; "$@" & wait'), gap_s=0)
+    assert_saved(machines)
+
+
+def test_signals_that_come_after_the_coordinators_have_gone_find_the_run_saved(machines: Machines):  # noqa: F811
+    pids = start(machines, "plain")
+    machines.launcher.terminate()
+    assert machines.launcher.wait(PATIENCE_S) == 0
+    terminate(pids, gap_s=0)
+    assert_saved(machines)
+
+
+@pytest.mark.parametrize(
+    ("kind", "how", "is_published"),
+    [
+        ("plain", "stop", True),
+        ("plain", "Ctrl-C", True),
+        ("plain", "SIGTERM", False),
+        ("plain", "stop --preempt", False),
+        ("stream", "stop", False),
+    ],
+)
+def test_only_an_operators_stop_of_a_run_without_an_end_runs_the_code_after_the_loop(
+    cluster: Cluster, kind: str, how: str, is_published: bool
+):
+    cluster.launch("--groups 2 --spares 0 --coordinators 1", SCRIPT, cluster.out, kind)
+    cluster.train(groups=2)
+    if how == "Ctrl-C":
+        cluster.stop()
+    elif how == "SIGTERM":
+        cluster.launcher.terminate()
+        cluster.finish(130)
+    else:
+        cluster.command(*how.split())
+        cluster.finish()
+    assert stored_step(cluster) == max(cluster.commits())
+    assert (cluster.out / "published").exists() == is_published
