@@ -43,6 +43,8 @@ CRASHED = "crashed"
 #: A device, a disk or the source of the data has failed, which halts no run.
 FAULTED = "faulted"
 _MESSAGE_CHARACTERS_MAX = 300
+# A part is a frame or a message. The launcher reads 4 MiB at most.
+_TRACEBACK_PARTS_MAX, _PART_CHARACTERS_MAX = 200, 10_000
 # A trainer may enter a block in every step.
 _EVALUATED_EVERY_S = 10.0
 _LAUNCHER_POLL_S = 0.5
@@ -54,8 +56,22 @@ def is_present() -> bool:
 
 def report(event: object) -> None:
     if is_present():
-        with suppress(OSError), open(_reports_file(), "a") as file:
-            file.write(json.dumps(event) + "\n")
+        # A file's name that is not UTF-8 has lone surrogates, which the launcher could not read.
+        line = json.dumps(event, ensure_ascii=False).encode(errors="replace")
+        with suppress(OSError), open(_reports_file(), "ab") as file:
+            file.write(line + b"\n")
+
+
+def summary(error: BaseException) -> str:
+    """Its class and the start of its message, as valid Unicode, even if its `__str__` raises."""
+    line = f"{type(error).__name__}: {_words(error)}".partition("\n")[0][:_MESSAGE_CHARACTERS_MAX]
+    return line.encode(errors="backslashreplace").decode()
+
+
+def _words(error: BaseException) -> str:
+    with suppress(Exception):
+        return str(error)
+    return ""
 
 
 def _reports_file() -> str:
@@ -118,7 +134,8 @@ def report_error(
     name, frames = type(error).__name__, traceback.extract_tb(error.__traceback__)
     # Many mistakes raise in the same line of a library, so its callers are part of the origin.
     origin = " ".join([name, *(f"{frame.name}:{frame.lineno}" for frame in frames[-8:])])
-    message = f"{name}: {error}".partition("\n")[0][:_MESSAGE_CHARACTERS_MAX]
+    message = summary(error)
+    parts = traceback.format_exception(error)[-_TRACEBACK_PARTS_MAX:] if frames else []
     if follows_assert and during != CRASHED and DEVICE_ASSERT not in message:
         message += f" (after a {DEVICE_ASSERT})"
     if _is_not_the_scripts(error) and not follows_assert:
@@ -126,13 +143,13 @@ def report_error(
     fields = {
         "origin": origin,
         "message": message,
-        "traceback": "".join(traceback.format_exception(error)) if frames else "",
+        "traceback": "".join(it[:_PART_CHARACTERS_MAX] for it in parts),
         # The same machine may evaluate every time, so waiting for a second would lose them all.
         "may_be_machine": isinstance(error, _MAY_BE_MACHINE) and block is None,
         "during": during,
         "is_caught": is_caught,
         "block": block,
-        "is_from_a_peer": any(LATE_COLLECTIVE in str(it) for it in _causes(error)),
+        "is_from_a_peer": any(LATE_COLLECTIVE in _words(it) for it in _causes(error)),
     }
     report({"error": fields})
 
@@ -207,7 +224,7 @@ def _causes(error: BaseException | None) -> Iterator[BaseException]:
 
 def may_be_a_bug_in_an_update(error: BaseException) -> bool:
     """Whether the script may be at fault. A kernel that crashes twice in one update is."""
-    has_crashed = any(DEVICE_CRASH.search(str(it)) for it in _causes(error))
+    has_crashed = any(DEVICE_CRASH.search(_words(it)) for it in _causes(error))
     return has_crashed or not is_fault_of_a_machine(error)
 
 
@@ -234,7 +251,7 @@ def _is_from_a_server(error: BaseException) -> bool:
 
 
 def _is_from_hardware(error: BaseException) -> bool:
-    is_device_fault = isinstance(error, RuntimeError) and _DEVICE_FAULTS.search(str(error))
+    is_device_fault = isinstance(error, RuntimeError) and _DEVICE_FAULTS.search(_words(error))
     return bool(is_device_fault) or (isinstance(error, OSError) and error.errno in _DISK_FAULTS)
 
 

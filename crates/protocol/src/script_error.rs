@@ -55,4 +55,7 @@ pub enum ScriptActivity {
     /// A device, a disk or the source of its data has failed. That halts no run, but the status may
     /// name it.
     Faulted,
+    /// It has given up the code that follows this step, for such a failure or by an exit. That halts
+    /// no run either, but the work is lost.
+    GaveUp(Step),
 }

@@ -40,8 +40,9 @@ class Evaluations:
             self._follow_up.is_costly = True
             try:
                 yield
-            except Exception:
-                if self._follow_up.is_main_group():
+            except BaseException as error:
+                self._follow_up.note_failed_block(name, error)
+                if isinstance(error, Exception) and self._follow_up.is_main_group():
                     self._crashes.failed_block = self._crashes.failed_block or name
                 raise
             finally:

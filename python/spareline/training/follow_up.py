@@ -34,6 +34,8 @@ class FollowUp:
         self.finished = 0
         #: The step that it is at work on as an owner.
         self._begun: int | None = None
+        #: The innermost block that has raised in that work, and whether a machine was at fault.
+        self._failed_block: tuple[str, bool] | None = None
         #: Whether that work is worth a message of its own, so that a fault cannot cause a repeat.
         self.is_costly = False
         #: For a trainer: whether the pass after this many updates waits for that step's owner.
@@ -77,7 +79,7 @@ class FollowUp:
         return self._trainer.is_main_group
 
     def begin(self, step: int) -> None:
-        self._begun, self.is_costly = step, False
+        self._begun, self.is_costly, self._failed_block = step, False, None
 
     def abandon(self) -> None:
         """The work is still owed."""
@@ -95,19 +97,25 @@ class FollowUp:
             self.finished = step
             self._host.report_follow_up(step, self.is_costly)
 
+    def note_failed_block(self, name: str, error: BaseException) -> None:
+        self._failed_block = self._failed_block or (name, launcher.is_fault_of_a_machine(error))
+
     def fail(self, error: BaseException | None) -> None:
         """The script's own error counts as the work's end, since it would end the next owner too.
 
-        A `for` loop does not show its error.
+        A `for` loop shows its error only inside a block. The launcher therefore hears at once that
+        the work is given up, whatever this process may say or fail to say as it ends.
         """
         sharding, device = self._trainer.sharding, self._trainer.state.device
-        is_fault = isinstance(error, GroupBroken) or has_caught_sigterm()
+        block, is_fault = self._failed_block or (None, False)
+        is_fault |= isinstance(error, GroupBroken) or has_caught_sigterm()
         is_fault |= sharding is not None and sharding.group.router.failure is not None
         is_fault |= error is not None and launcher.is_fault_of_a_machine(error)
         if self._begun is not None and not is_fault:
             with suppress(RuntimeError):  # A GPU that has failed raises here.
                 if device.type == "cuda":
                     torch.cuda.current_stream(device).query()
+                launcher.report({"gave_up": {"step": self._begun, "block": block}})
                 self.is_costly = True
                 self.end()
         self.abandon()

@@ -42,7 +42,6 @@ from spareline.training.trainer import Trainer
 from spareline.training.update import Commit
 from spareline.training.warmup import WarmUp
 
-_ERROR_LENGTH_MAX = 300
 _CANCEL_POLL_S = 0.05
 
 _log = logging.getLogger(__name__)
@@ -389,8 +388,7 @@ class Loop:
             # The step has committed, so the run must know if no host can ever apply it.
             if launcher.may_be_a_bug_in_an_update(error):
                 self.checks.after_failed_update(error)
-                why = f"{type(error).__name__}: {error}".splitlines()[0]
-                self.link.host.report_failed_update(task.step, why[:_ERROR_LENGTH_MAX])
+                self.link.host.report_failed_update(task.step, launcher.summary(error))
             raise
         return done
 

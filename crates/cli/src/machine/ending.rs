@@ -292,7 +292,8 @@ fn end_if_useless(host: &mut Node, status: &Status, since_end: Duration) {
         end.broken.contains(&it) || Some(it) == end.main_group && end.failure.is_some()
     });
     // A script that has left its loop, or has raised there, is judged when it exits.
-    let has_raised = host.life.last_error.as_ref().is_some_and(|it| it.after().is_some());
+    let has_raised = host.life.last_error.as_ref().is_some_and(|it| it.after().is_some())
+        || host.life.gave_up.is_some();
     let is_behind = group.is_none() && end.is_behind(name) && !(host.life.has_left || has_raised);
     let grace = if host.life.is_evaluating { EVALUATION_GRACE } else { STRAGGLER_GRACE };
     let is_at_work = host.life.at_work_at.is_some_and(|at| at.elapsed() < grace.max(AT_WORK_GRACE));

@@ -39,7 +39,7 @@ pub use self::{
 use self::{
     ending::Ending,
     process::RESTART_REQUIRED,
-    report::{Report, ToLeader},
+    report::{Exception, Report, ToLeader},
     terminal::Terminal,
 };
 
@@ -226,7 +226,11 @@ impl Machine {
             return check_not_halted(status);
         }
         self.terminal.show_crash(node, exit);
-        if let Some(error) = node.life.last_error.clone() {
+        let mut error = node.life.last_error.clone();
+        if let Some(work) = node.life.gave_up.clone() {
+            error = Some(Exception::of_lost_work(error, exit, work));
+        }
+        if let Some(error) = error {
             self.ending.note_crash(&name, &error);
             if !node.is_leaving || self.ending.is_met() {
                 self.leader.tell(node.name(), &node.machine, node.has_joined_later(), error);

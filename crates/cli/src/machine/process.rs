@@ -14,7 +14,7 @@ use rustix::process::{
     set_parent_process_death_signal, waitid,
 };
 use spareline_node::local::Listing;
-use spareline_protocol::{GroupId, Refusal};
+use spareline_protocol::{GroupId, Refusal, Step};
 
 use super::{
     environment::{HostPlace, Script, set_rank},
@@ -60,6 +60,8 @@ pub(super) struct Life {
     pub asks_for_restart: bool,
     /// The exception that has ended it.
     pub last_error: Option<Exception>,
+    /// See [`Report::GaveUp`].
+    pub gave_up: Option<(Step, Option<String>)>,
     /// The group in which it has left its loop with the final weights.
     pub finished_in: Option<GroupId>,
     pub is_released: bool,
@@ -239,6 +241,7 @@ impl Node {
                 Report::Finished(group) => {
                     (self.life.finished_in, self.life.is_signalled) = (Some(group), false);
                 }
+                Report::GaveUp { step, block } => self.life.gave_up = Some((step, block)),
                 Report::Dismissed => self.life.is_dismissed = true,
                 Report::Wrapped(pid) => self.life.script = Pid::from_raw(pid.max(0)),
                 Report::Evaluating(is_in_block) => self.life.is_evaluating = is_in_block,

@@ -24,6 +24,11 @@ pub enum Report {
     /// It is about to exit in order to start over, for this reason.
     Restart(String),
     Error(Exception),
+    /// It has left the work that follows this step unfinished, and nobody else will do it.
+    GaveUp {
+        step: Step,
+        block: Option<String>,
+    },
     /// As the main process, it has got through this block under `run.evaluating()`.
     Evaluated(String),
     /// Whether it is in such a block, which is taking a while.
@@ -53,7 +58,7 @@ pub enum Report {
 }
 
 /// See [`ScriptError`] for the fields.
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 pub struct Exception {
     pub origin: String,
     pub traceback: String,
@@ -72,7 +77,27 @@ pub struct Exception {
 impl Exception {
     /// The step that it follows, if it was raised between two.
     pub fn after(&self) -> Option<Step> {
-        if let Some(ScriptActivity::After(step)) = self.during { Some(step) } else { None }
+        match self.during? {
+            ScriptActivity::After(step) | ScriptActivity::GaveUp(step) => Some(step),
+            _ => None,
+        }
+    }
+
+    /// For a process that has failed after [`Report::GaveUp`], with the error that it has `reported`.
+    pub fn of_lost_work(
+        reported: Option<Self>,
+        exit: ExitStatus,
+        (step, block): (Step, Option<String>),
+    ) -> Self {
+        let error = reported.unwrap_or_else(|| Self {
+            origin: exit.to_string(),
+            message: format!("SystemExit ({exit})"),
+            ..Self::default()
+        });
+        match error.after() {
+            Some(_) => error,
+            None => Self { during: Some(ScriptActivity::GaveUp(step)), block, ..error },
+        }
     }
 }
 

@@ -85,7 +85,7 @@ impl ScriptErrors {
             ScriptActivity::Pass { group, batch, .. } => {
                 (run_state.committed(), Some((group, batch)))
             }
-            ScriptActivity::After(step) => (step, None),
+            ScriptActivity::After(step) | ScriptActivity::GaveUp(step) => (step, None),
             ScriptActivity::Crashed | ScriptActivity::Faulted => return None,
             ScriptActivity::Refused => {
                 let (cause, hint) = error.message.split_once("\n\nhint: ")?;
@@ -145,8 +145,8 @@ impl ScriptErrors {
             // Its code has worked if it was due twice since, and has not raised.
             let recurs = it.gap > 0 && committed.0 <= it.step.0 + 2 * it.gap;
             // Once training has finished, nothing will run that code again.
-            let is_last_word = matches!(it.latest.during, ScriptActivity::After(_))
-                && (it.step == committed || it.latest.block.is_some());
+            let is_last_word =
+                it.is_between_steps() && (it.step == committed || it.latest.block.is_some());
             recurs || is_last_word && run_state.is_finished()
         };
         self.0.values().find(stands).map(Series::describe)
@@ -154,13 +154,17 @@ impl ScriptErrors {
 }
 
 impl Series {
+    fn is_between_steps(&self) -> bool {
+        matches!(self.latest.during, ScriptActivity::After(_) | ScriptActivity::GaveUp(_))
+    }
+
     fn until(&self, now: Now, step: Step) -> (u64, Duration) {
         (step.0.saturating_sub(self.step.0), now.saturating_sub(self.latest_at))
     }
 
     /// Whether a new report, of an exception after `step`, belongs to this series.
     fn goes_on(&self, now: Now, step: Step, run_state: &RunState) -> bool {
-        if self.latest.block.is_some() && matches!(self.latest.during, ScriptActivity::After(_)) {
+        if self.latest.block.is_some() && self.is_between_steps() {
             return true;
         }
         // An evaluation may be in no block, or share one with code that works. But evaluations
@@ -188,6 +192,9 @@ impl Series {
     }
 
     fn is_the_scripts(&self, run_state: &RunState) -> bool {
+        if matches!(self.latest.during, ScriptActivity::GaveUp(_)) {
+            return false;
+        }
         // In a run on one machine, another host is as far away as the work can go.
         let mut domains = run_state.assignments().hosts().map(|(_, host)| host.domain);
         let is_one_domain = domains.next().is_none_or(|first| domains.all(|it| it == first));
