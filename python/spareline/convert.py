@@ -21,6 +21,7 @@ from safetensors.torch import load_file, save_file
 from torch import Tensor
 
 from spareline import tree
+from spareline._native import sync_tree
 from spareline.state.model import is_optimizers
 
 _OPTIMIZER = "optimizer."
@@ -49,6 +50,7 @@ def to_dcp(export: Path, folder: Path, *, model_key: str = "model") -> None:
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "torch.distributed is disabled")
         dcp.save(flat, checkpoint_id=folder, no_dist=True)
+    sync_tree(folder)
 
 
 def to_hugging_face(export: Path, folder: Path, *, file_bytes_max: int = 5 * 10**9) -> None:
@@ -69,6 +71,7 @@ def to_hugging_face(export: Path, folder: Path, *, file_bytes_max: int = 5 * 10*
         weight_map |= dict.fromkeys(tensors, file)
     index = {"metadata": {"total_size": total_bytes}, "weight_map": weight_map}
     (folder / "model.safetensors.index.json").write_text(json.dumps(index, indent=2))
+    sync_tree(folder)
 
 
 def _model_of(tensors: Mapping[str, Tensor]) -> dict[str, Tensor]:

@@ -20,6 +20,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyPair, KeyUsagePurpose,
 };
+use spareline_node::durable;
 use spareline_protocol::Refusal;
 
 use crate::{
@@ -168,7 +169,8 @@ fn write_all(
     write: fn(&Path, &str) -> io::Result<()>,
 ) -> Result<(), Refusal> {
     spareline_node::own_folder(dir)?;
-    files.iter().try_for_each(|(name, text)| write(&dir.join(name), text)).map_err(|error| {
+    let written = files.iter().try_for_each(|(name, text)| write(&dir.join(name), text));
+    written.and_then(|()| durable::sync_folder(dir).and(durable::sync_path(dir))).map_err(|error| {
         let cause = format!("cannot write credentials to {}: {error}", dir.display());
         Refusal::new(cause, "choose a folder that you may write to")
     })
@@ -184,6 +186,6 @@ fn write_private(path: &Path, text: &str) -> io::Result<()> {
 fn replace(path: &Path, text: &str) -> io::Result<()> {
     let new = path.with_extension(format!("{:08x}.new", rand::random::<u32>()));
     write_private(&new, text)
-        .and_then(|()| fs::rename(&new, path))
+        .and_then(|()| durable::rename(&new, path))
         .inspect_err(|_| drop(fs::remove_file(&new)))
 }

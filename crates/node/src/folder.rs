@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs::{self, File},
-    io::{self, Write},
+    io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -15,7 +15,7 @@ use rustix::{
 };
 use spareline_protocol::Refusal;
 
-use crate::{own_folder, ownership::PROBE_PREFIX, private_folder};
+use crate::{durable, own_folder, ownership::PROBE_PREFIX, private_folder, write_atomically};
 
 const LOCK: &str = "spareline.lock";
 /// The owner is recorded in the name of an empty file, so a torn write cannot corrupt it.
@@ -129,11 +129,8 @@ impl Folder {
             return Ok(owner.to_owned());
         }
         File::create(self.path.join(format!("{OWNER_PREFIX}{claimant}")))?;
-        // Sync the folder and its parent, or a power cut could lose the folder with every file in
-        // it.
-        for folder in self.path.ancestors().take(2) {
-            File::open(folder)?.sync_all()?;
-        }
+        durable::sync_folder(&self.path)?;
+        durable::sync_path(&self.path)?;
         Ok(claimant.to_owned())
     }
 }
@@ -160,28 +157,6 @@ fn is_foreign(folder: &Path) -> io::Result<bool> {
     let is_passing =
         |name: &str| [".nfs", ".fuse_hidden", PROBE_PREFIX].iter().any(|it| name.starts_with(it));
     Ok(!is_ours && names.iter().any(|name| name != "lost+found" && !is_passing(name)))
-}
-
-/// Replaces a file so that a crash or a power cut leaves either the old bytes or the new ones.
-///
-/// Blocks until they are durable. A crash can leave a file ending in `.partial` beside `path`.
-/// Two writers must not write the same path at once.
-pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let partial = path.with_added_extension("partial");
-    // Another user may have swapped the folder, and left a link under this name.
-    let _ = fs::remove_file(&partial);
-    let written = File::create_new(&partial).and_then(|mut file| {
-        file.write_all(bytes)?;
-        file.sync_all()?;
-        fs::rename(&partial, path)
-    });
-    if written.is_err() {
-        // Most likely the disk is full, and this gives the space back.
-        let _ = fs::remove_file(&partial);
-    }
-    written?;
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
 }
 
 #[cfg(test)]

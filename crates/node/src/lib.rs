@@ -8,6 +8,7 @@
 
 #![warn(missing_docs)]
 
+pub mod durable;
 pub mod first_state;
 mod folder;
 mod history;
@@ -19,7 +20,8 @@ mod signals;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-pub use folder::{Folder, Owner, write_atomically};
+pub use durable::write_atomically;
+pub use folder::{Folder, Owner};
 pub use history::{Event, HISTORY_LIMIT, History, ShardCopies, unix_seconds};
 pub use hooks::{Hooks, Moment, Switches};
 pub use launch_time::{launch_time, launcher_age};

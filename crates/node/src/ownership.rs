@@ -11,12 +11,12 @@ use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
     env,
     ffi::OsString,
-    fs::{self, DirBuilder, File, Metadata, Permissions},
+    fs::{self, File, Metadata, Permissions},
     io::{self, Read},
     os::{
         fd::{AsRawFd, IntoRawFd, OwnedFd},
         unix::ffi::OsStringExt,
-        unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt},
+        unix::fs::{FileTypeExt, MetadataExt, PermissionsExt},
     },
     path::{self, Component, Path, PathBuf},
     process::{self, Command},
@@ -542,10 +542,7 @@ fn follow(
         }
         check_parent(&reached)?;
         if makes_folders && next.symlink_metadata().is_err() {
-            match DirBuilder::new().mode(PRIVATE).create(&next) {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-                made => made?,
-            }
+            crate::durable::create_folder(&next, PRIVATE)?;
         }
         let metadata = next.symlink_metadata()?;
         match is_below_public(&next) {

@@ -8,7 +8,7 @@
 | any nodes by hand, from a `run.toml` | `Nodes`, in a `Lab` |
 | the batch script for Slurm | `slurm.Slurm`, in a `Lab` |
 
-`switches`, `disk` and `network` have the faults that are no signals.
+`switches`, `disk`, `power` and `network` have the faults that are no signals.
 """
 
 from .launchers import Machines, SecuredCluster

@@ -149,13 +149,14 @@ impl Disk {
             Err(OpenError::Disk(error)) if is_damage(&error) => {
                 let aside = unused_name(folder, "damaged");
                 tracing::warn!(%error, moved_to = %aside.display(), "the log is damaged; starting with none");
-                fs::rename(&path, aside)?;
+                spareline_node::durable::rename(&path, &aside)?;
                 load(&path)?
             }
             loaded => loaded?,
         };
         // A new file's name must survive a power cut too.
-        fs::File::open(folder)?.sync_all()?;
+        spareline_node::durable::sync_folder(folder)?;
+        spareline_node::durable::sync_path(folder)?;
         Ok((
             Self { database: database.into(), folder: folder.into(), hooks: hooks.clone() },
             contents,

@@ -109,9 +109,8 @@ fn rebuild(
     disk.persist(&Write { state, snapshot: Some(snapshot), entries, ..Write::default() })?;
     disk.label(&label)?;
     drop(disk);
-    fs::rename(&log, disk::unused_name(folder, "upgraded"))?;
-    fs::rename(scratch.join(disk::FILE), log)?;
-    fs::File::open(folder)?.sync_all()?;
+    spareline_node::durable::rename(&log, &disk::unused_name(folder, "upgraded"))?;
+    spareline_node::durable::rename(&scratch.join(disk::FILE), &log)?;
     Ok(fs::remove_dir(scratch)?)
 }
 

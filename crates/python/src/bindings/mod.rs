@@ -16,7 +16,7 @@ mod task;
 mod tensors;
 mod worker;
 
-use std::ffi::OsString;
+use std::{ffi::OsString, io, path::PathBuf};
 
 use pyo3::prelude::*;
 
@@ -26,6 +26,12 @@ use self::errors::failure;
 #[pyfunction]
 fn main(py: Python<'_>, args: Vec<OsString>) -> u8 {
     py.detach(|| spareline_cli::main(args))
+}
+
+/// See [`spareline_node::durable::sync_tree`].
+#[pyfunction]
+fn sync_tree(py: Python<'_>, path: PathBuf) -> io::Result<()> {
+    py.detach(|| spareline_node::durable::sync_tree(&path))
 }
 
 #[pymodule]
@@ -46,6 +52,7 @@ mod _native {
         roster::Roster,
         sigterm::{catch_sigterm, has_caught_sigterm, release_sigterm},
         snapshot::{Snapshot, View},
+        sync_tree,
         task::{Assignment, BuiltModel, Done, GroupMembers, Origin, Task},
         tensors::{Sum, read_shard},
         worker::take_sigterm_only_from_parent,

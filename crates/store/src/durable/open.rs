@@ -1,7 +1,6 @@
 //! Opens a store from its location, as a user writes it.
 
 use std::{
-    fs::File,
     io,
     os::unix::fs::MetadataExt,
     path::{Component, Path},
@@ -48,9 +47,6 @@ impl Store {
                 ));
             }
             spareline_node::make_folder(&folder)?;
-            // Without the sync, a power cut could lose the folder with every checkpoint in it.
-            let synced = File::open(folder.join("..")).and_then(|parent| parent.sync_all());
-            synced.map_err(|error| refuse(location, &error))?;
         }
         Self::open(location)
     }

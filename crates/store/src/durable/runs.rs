@@ -2,14 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{DirBuilder, File},
     io,
-    os::unix::fs::{DirBuilderExt, MetadataExt},
+    os::unix::fs::MetadataExt,
 };
 
 use object_store::{ObjectStoreExt, path::Path};
 use rustix::process::getegid;
-use spareline_node::StoreFolder;
+use spareline_node::{StoreFolder, durable};
 use spareline_protocol::{LogId, RunId, RunRecord, Step};
 
 use super::{
@@ -161,11 +160,8 @@ fn make_run_folder(store: &StoreFolder, run: RunId) -> Result<(), StoreError> {
     let group = if found.mode() & 0o2000 == 0 { getegid().as_raw() } else { found.gid() };
     let allowed = if lets_all_write() { bits_of_writers(&found, group) } else { 0o775 };
     let mode = found.mode() & allowed | 0o700;
-    match DirBuilder::new().mode(mode).create(store.path().join(run.to_string())) {
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-        made => made.and_then(|()| File::open(store.path())?.sync_all()).map_err(unavailable)?,
-    }
-    store.entry(&run.to_string()).map(drop).map_err(unavailable)
+    durable::create_folder(&store.path().join(run.to_string()), mode).map_err(unavailable)?;
+    store.entry(&run.to_string()).and_then(|it| durable::sync_path(&it)).map_err(unavailable)
 }
 
 fn decode(bytes: &[u8]) -> Result<RunRecord, String> {

@@ -383,6 +383,7 @@ impl Store {
             }
         }
         self.check_shards(manifest).await?;
+        self.sync_name_of(run, step).await?;
         let (path, document) = (folder(run, step).join(MANIFEST), manifest::encode(manifest));
         self.client()?.put(&path, document.into()).await.map_err(unavailable)?;
         // If the write was delayed, a sweep may have removed the shards in the meantime.
@@ -393,6 +394,20 @@ impl Store {
             self.client()?.delete(&path).await.map_err(unavailable)?;
         }
         checked
+    }
+
+    /// `object_store` syncs the name of a step's folder only in the write that makes it, which may
+    /// have failed or been killed.
+    async fn sync_name_of(&self, run: RunId, step: Step) -> Result<(), StoreError> {
+        let Some(store) = self.folder.clone() else { return Ok(()) };
+        let sync = move || {
+            let of_run = store.entry(&run.to_string())?;
+            spareline_node::durable::sync_folder(&of_run)?;
+            spareline_node::durable::sync_path(&of_run)
+        };
+        blocking(sync)
+            .await
+            .map_err(|error| unavailable(format!("cannot sync step {step}: {error}")))
     }
 
     /// Checks that the store has this checkpoint's manifest, and all of its shards.

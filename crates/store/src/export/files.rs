@@ -87,7 +87,8 @@ impl Files {
         } else {
             TempPath::try_from_path(done.join(name_of(0)))?.persist_noclobber(&self.path)?;
         }
-        Ok(File::open(folder_of(&self.path))?.sync_all()?)
+        spareline_node::durable::sync_folder(folder_of(&self.path))?;
+        Ok(spareline_node::durable::sync_path(folder_of(&self.path))?)
     }
 
     fn draft(&self, file: usize) -> PathBuf {

@@ -144,8 +144,12 @@ impl ShardStore {
             return;
         }
         let folder = self.0.folder.join(SET_ASIDE);
-        let moved = spareline_node::remake_folder(&folder)
-            .and_then(|_| fs::rename(self.path_of(shard), folder.join(name::file_name(shard))));
+        let moved = spareline_node::remake_folder(&folder).and_then(|_| {
+            spareline_node::durable::rename(
+                &self.path_of(shard),
+                &folder.join(name::file_name(shard)),
+            )
+        });
         match moved {
             Ok(()) => {
                 tracing::warn!(id = ?shard.id, to = %folder.display(), "set aside a shard that the log does not know")

@@ -41,12 +41,8 @@ impl ShardStore {
         let _alone = self.remove_partials_once();
         if !self.0.folder.exists() {
             spareline_node::remake_folder(&self.0.folder)?;
-            // A power cut can lose a new folder, and with it every synced file inside.
-            for parent in self.0.folder.ancestors().skip(1).take(2) {
-                File::open(parent)?.sync_all()?;
-            }
         }
-        Ok(())
+        spareline_node::durable::sync_path(&self.0.folder)
     }
 
     pub(super) fn create_partial(&self) -> io::Result<Partial> {

@@ -104,10 +104,11 @@ impl FromStore {
     pub fn note_choice(&self, dir: &Path) -> io::Result<()> {
         let marker = dir.join(CHOSEN);
         match (&self.from_store, self.from_step) {
-            (Some(_), Some(_)) if !marker.exists() => fs::write(marker, ""),
-            (Some(_), None) if marker.exists() => fs::remove_file(marker),
-            _ => Ok(()),
+            (Some(_), Some(_)) if !marker.exists() => fs::write(marker, "")?,
+            (Some(_), None) if marker.exists() => fs::remove_file(marker)?,
+            _ => return Ok(()),
         }
+        spareline_node::durable::sync_folder(dir)
     }
 
     /// Records the origin in `dir`. Call it after the coordinator has locked that folder.

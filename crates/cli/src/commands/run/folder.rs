@@ -126,7 +126,7 @@ impl RunFolder {
 
     fn describe(&self) -> anyhow::Result<()> {
         for part in ["nodes", "history", "logs"] {
-            fs::create_dir_all(self.path.join(part))?;
+            spareline_node::durable::create_folder(&self.path.join(part), 0o777)?;
         }
         File::create(self.path.join(PLACED))?;
         let spec = &self.spec;
@@ -161,7 +161,7 @@ impl RunFolder {
         self.run_id = Some(run.to_string());
         self.describe()?;
         fs::remove_file(self.path.join(UNINITIALIZED))?;
-        Ok(File::open(&self.path)?.sync_all()?)
+        Ok(spareline_node::durable::sync_folder(&self.path)?)
     }
 
     pub fn config(&self) -> PathBuf {
@@ -293,7 +293,11 @@ fn not_made_here(path: &Path) -> Refusal {
 fn lock(path: &Path) -> Result<File, Refusal> {
     let is_new = !path.exists();
     spareline_node::private_folder(path)?;
-    let mark = if is_new { File::create(path.join(UNINITIALIZED)).map(drop) } else { Ok(()) };
+    let mark = || {
+        File::create(path.join(UNINITIALIZED))?;
+        spareline_node::durable::sync_folder(path)
+    };
+    let mark = if is_new { mark() } else { Ok(()) };
     let file = mark.and_then(|()| File::create(path.join(LOCK)));
     let file = file.map_err(|error| {
         let cause = format!("cannot use {} for the run: {error}", path.display());
