@@ -99,3 +99,15 @@ fn a_rolling_restart_waits_for_no_host_and_neither_does_ctrl_c() {
     COORDINATORS.iter().for_each(|name| cluster.signal(name, Signal::INT));
     assert_eq!(COORDINATORS.map(|name| cluster.exit_code(name)), [Some(0); 3]);
 }
+
+#[test]
+fn a_leader_whose_majority_goes_saves_the_run_and_goes_on_when_that_is_back() {
+    let mut cluster = training();
+    let leader = cluster.until("there is a leader", |status| status.current).leader.unwrap();
+    let others = Vec::from_iter(COORDINATORS.into_iter().filter(|&name| name != leader));
+    others.iter().for_each(|name| cluster.signal(name, Signal::TERM));
+    others.iter().for_each(|name| assert_eq!(cluster.exit_code(name), Some(0)));
+    cluster.run("checkpoint export out --store store");
+    start(&mut cluster, &others);
+    assert_eq!(cluster.until_whole().restores, 0);
+}
