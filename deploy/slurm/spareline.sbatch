@@ -139,6 +139,8 @@ term_of() {
 # A umask that lets everyone write has not chosen the primary group, which may have every user.
 [[ $(umask) != *[0145] ]] || umask go-w
 mkdir -p "$run_dir"/{history,logs}
+# A script may print its data. A colleague's folder is that colleague's to close.
+find "$run_dir"/{history,logs}/ -maxdepth 0 -uid "$EUID" -exec chmod o= {} +
 export SPARELINE_CONFIG=$run_dir/run.toml SPARELINE_CREDENTIALS=$run_dir/credentials
 [[ -d $SPARELINE_CREDENTIALS ]] || spareline credentials "$SPARELINE_CREDENTIALS" >/dev/null
 

@@ -708,6 +708,15 @@ def test_a_job_under_a_umask_of_000_lets_no_group_write(job, tmp_path, request, 
         assert path.stat().st_mode & 0o022 == writers
 
 
+def test_no_stranger_can_read_a_jobs_logs(job, tmp_path, request):
+    before = os.umask(0o022)
+    request.addfinalizer(lambda: os.umask(before))
+    (tmp_path / "run/logs").mkdir()
+    assert job(f"{HOST} --steps 1") == 0
+    modes = [(tmp_path / "run" / it).stat().st_mode & 0o777 for it in ("logs", "history")]
+    assert modes == [0o750, 0o750]
+
+
 @pytest.mark.parametrize("is_planted", [False, True])
 def test_no_host_gets_a_compile_cache_that_a_stranger_has_made(job, tmp_path, is_planted: bool):
     """`torch.compile` runs what it finds there, and keeps its headers there whatever is set."""
