@@ -88,6 +88,7 @@ impl Server {
         let listen =
             config.listen.map_or_else(|| resolve(&config.coordinators[&config.name]), Ok)?;
         let folder = Folder::open(&config.dir, spareline_node::Owner::Coordinator(&config.name))?;
+        crate::secured::settle(folder.path(), &config.security)?;
         spareline_node::raise_open_files_limit();
         let limit = ConnectionLimit::new(&config.spec, spareline_node::open_files_limit());
         let listener_limit = limit.clone();

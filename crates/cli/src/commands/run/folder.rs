@@ -10,7 +10,7 @@ use anyhow::Context;
 use serde_json::Value;
 use spareline_coordinator::{
     admin::{Span, write_steps},
-    assume_former_place, check_place, first_origin,
+    assume_former_place, check_place, check_secured, first_origin,
 };
 use spareline_node::{
     local::{Listing, Port},
@@ -97,7 +97,9 @@ impl RunFolder {
             }
         }
         for name in before.coordinators.keys().filter(|_| before.run.is_some()) {
-            check_place(&path.join("nodes").join(name), spec.store.as_deref())?;
+            let node = path.join("nodes").join(name);
+            check_place(&node, spec.store.as_deref())?;
+            check_secured(&node, args.credentials.is_some())?;
         }
 
         let mut coordinators = before.coordinators;
