@@ -18,7 +18,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Connection, Denial, FrameReader, FrameWriter, Greeting, IoThreads, Network, Role,
+    Connection, Denial, Ends, FrameReader, FrameWriter, Greeting, IoThreads, Network, Role,
     greeting::Answer, network::HANDSHAKE_TIMEOUT, tcp, tls,
 };
 
@@ -215,7 +215,7 @@ impl Acceptor {
     /// Runs the TLS handshake if this node has credentials, and then takes the greeting.
     async fn admit(self: Arc<Self>, socket: TcpStream) -> io::Result<Connection> {
         tcp::tune(&socket)?;
-        let mut first = [0];
+        let (ends, mut first) = (Ends::of(&socket)?, [0]);
         socket.peek(&mut first).await?;
         match (self.network.security().credentials(), first == [tls::HANDSHAKE_RECORD]) {
             (Some(credentials), true) => {
@@ -225,7 +225,7 @@ impl Acceptor {
                 let (role, home) = (certificate.and_then(tls::role_of), self.home.clone());
                 let greeting = async move {
                     tcp::adopt(stream.get_mut().0)?;
-                    self.greet(self.network.tls_halves(stream), role).await
+                    self.greet(self.network.tls_halves(stream), ends, role).await
                 };
                 AbortOnDropHandle::new(home.spawn(greeting)).await?
             }
@@ -236,17 +236,19 @@ impl Acceptor {
                 let refusal = Refusal::new("the node has no credentials", "pass none either");
                 Err(reject(writer, Answer::Incompatible(refusal)).await)
             }
-            (_, false) => self.greet(self.network.plain_halves(socket), None).await,
+            (_, false) => self.greet(self.network.plain_halves(socket), ends, None).await,
         }
     }
 
     async fn greet(
         &self,
         (mut reader, writer): (FrameReader, FrameWriter),
+        ends: Ends,
         role: Option<Role>,
     ) -> io::Result<Connection> {
         let (version, payload) = reader.recv_with_payload().await?;
-        let verdict = Greeting::decode(version, &payload)
+        let verdict = (self.network.security().check_user(ends))
+            .and_then(|()| Greeting::decode(version, &payload))
             .map_err(Answer::Incompatible)
             .and_then(|greeting| self.authorize(&greeting, role).map(|()| greeting));
         let Greeting { name: peer_name, purpose } = match verdict {

@@ -20,7 +20,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Credentials, Frame, FrameReader, FrameWriter, Greeting, IoThreads, Purpose, Role, Seal,
+    Credentials, Ends, Frame, FrameReader, FrameWriter, Greeting, IoThreads, Purpose, Role, Seal,
     greeting::{Answer, HANDSHAKE_LIMITS},
     isolation::PartitionFilter,
     pacer::{Pacer, Priority},
@@ -37,7 +37,7 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Who may talk to a node.
 #[derive(Clone, Debug, Default)]
 pub enum Security {
-    /// Anyone on this machine.
+    /// Its own user and root, on this machine.
     #[default]
     Loopback,
     /// Anyone who can reach it.
@@ -69,6 +69,17 @@ impl Security {
             ));
         }
         Ok(())
+    }
+
+    /// Without credentials, refuses a peer that belongs to another user.
+    pub(crate) fn check_user(&self, ends: Ends) -> Result<(), Refusal> {
+        let stranger = matches!(self, Self::Loopback).then(|| ends.stranger(&[])).flatten();
+        stranger.map_or(Ok(()), |who| {
+            Err(Refusal::new(
+                format!("a node without credentials talks only to its own user, and not to {who}"),
+                "run all nodes and commands as one user, or give the run --credentials",
+            ))
+        })
     }
 
     /// The seal of this node's role. Without credentials there is no secret, and it holds only
@@ -238,6 +249,7 @@ impl Network {
             return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
         }
         tcp::tune(&socket)?;
+        let ends = Ends::of(&socket)?;
         let explain = |error| explain_tls(error, address, purpose);
         let (mut reader, mut writer) = match self.0.security.credentials() {
             None => self.plain_halves(socket),
@@ -257,6 +269,10 @@ impl Network {
             Answer::Busy(wait) => return Err(DialError::Busy(wait)),
             Answer::Incompatible(refusal) => return Err(DialError::Incompatible(at(refusal))),
         };
+        // Another user may have taken a node's port. But root may steer anybody's run.
+        if !(purpose.admits(Role::Operator) && rustix::process::geteuid().is_root()) {
+            self.0.security.check_user(ends).map_err(|it| DialError::Refused(at(it)))?;
+        }
         Ok(Connection { peer_name, peer_run, purpose, reader, writer }
             .establish(self.hooks())
             .await)

@@ -49,6 +49,9 @@ impl Listing {
     }
 }
 
+/// The variable that lists the other users who may read the status page without credentials.
+pub const MONITOR_USERS: &str = "SPARELINE_MONITOR_USERS";
+
 /// A command for a node that takes nothing from the user's shell but the settings of its log, and
 /// the users who are trusted with stores.
 ///
@@ -58,7 +61,8 @@ pub fn node_command(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(program);
     for (name, _) in env::vars_os() {
         let text = name.to_string_lossy();
-        let is_kept = text.starts_with("SPARELINE_LOG") || text == crate::ownership::STORE_USERS;
+        let is_kept = text.starts_with("SPARELINE_LOG")
+            || [crate::ownership::STORE_USERS, MONITOR_USERS].contains(&&*text);
         if text.starts_with("SPARELINE_") && !is_kept {
             command.env_remove(&name);
         }

@@ -76,7 +76,7 @@ pub struct Args {
     /// Any other key of [run], as in --set checks.max_grad_norm=50
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
-    /// Let only the holders of these credentials talk to the run, and not every user of the machine
+    /// Let only the holders of these credentials talk to the run, whichever user they are
     #[arg(long, env = "SPARELINE_CREDENTIALS", value_name = "DIR")]
     pub(super) credentials: Option<PathBuf>,
     #[command(flatten)]

@@ -24,7 +24,7 @@ use spareline_monitor::{
 async fn visit(name: &str, router: Router, fragment: &str) -> Option<String> {
     let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}/{fragment}", socket.local_addr().unwrap());
-    tokio::spawn(super::listener::serve(socket, None, router));
+    tokio::spawn(super::listener::serve(socket, super::Readers::Anybody, router));
     let profile = tempfile::tempdir().unwrap();
     let mut chromium = Command::new("chromium");
     chromium.args([

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use axum::Router;
+use axum::{Router, http::StatusCode};
 use hyper::{
     server::conn::http1,
     service::{Service, service_fn},
@@ -21,7 +21,7 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use spareline_net::Credentials;
+use spareline_net::Ends;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
@@ -30,11 +30,13 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
+use super::readers::Readers;
+
 const CONNECTIONS_MAX: usize = 256;
 const IDLE_MAX: Duration = Duration::from_secs(20);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-pub async fn serve(socket: TcpListener, tls: Option<Credentials>, router: Router) {
+pub async fn serve(socket: TcpListener, readers: Readers, router: Router) {
     // Each connection in order of arrival, and whether it has shown a certificate or made a request.
     let mut connections = Vec::<(JoinHandle<_>, Arc<AtomicBool>)>::new();
     loop {
@@ -52,7 +54,7 @@ pub async fn serve(socket: TcpListener, tls: Option<Credentials>, router: Router
             connections.remove(oldest).0.abort();
         }
         let is_known = Arc::<AtomicBool>::default();
-        let task = tokio::spawn(admit(stream, tls.clone(), router.clone(), is_known.clone()));
+        let task = tokio::spawn(admit(stream, readers.clone(), router.clone(), is_known.clone()));
         connections.push((task, is_known));
         // Or a flood would push out connections that have had no turn yet.
         tokio::task::yield_now().await;
@@ -61,19 +63,23 @@ pub async fn serve(socket: TcpListener, tls: Option<Credentials>, router: Router
 
 async fn admit(
     stream: TcpStream,
-    tls: Option<Credentials>,
+    readers: Readers,
     router: Router,
     is_known: Arc<AtomicBool>,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    match tls {
-        Some(credentials) => {
+    let router = match readers.refusal(Ends::of(&stream)?) {
+        Some(text) => Router::new().fallback((StatusCode::FORBIDDEN, text)),
+        None => router,
+    };
+    match readers {
+        Readers::Holders(credentials) => {
             let tls = TlsAcceptor::from(credentials.http_server_config());
             let stream = timeout(IDLE_MAX, tls.accept(stream)).await??;
             is_known.store(true, Relaxed);
             converse(stream, router, &is_known).await
         }
-        None => converse(stream, router, &is_known).await,
+        Readers::Local(_) | Readers::Anybody => converse(stream, router, &is_known).await,
     }
 }
 

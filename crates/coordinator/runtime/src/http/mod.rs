@@ -1,6 +1,7 @@
 //! The status page, the metrics and the probes. They only read, on a thread of their own.
 
 mod listener;
+mod readers;
 
 use std::{
     io,
@@ -26,6 +27,7 @@ use tokio::{
     time::timeout,
 };
 
+use self::readers::Readers;
 use crate::{
     admin::{
         self, Client,
@@ -59,6 +61,7 @@ pub struct Page {
     socket: TcpListener,
     address: SocketAddr,
     network: Network,
+    readers: Readers,
 }
 
 struct Backend {
@@ -72,10 +75,11 @@ struct Backend {
 impl Page {
     pub fn bind(address: SocketAddr, network: &Network) -> Result<Self, Refusal> {
         network.security().check_listen(address)?;
+        let (readers, network) = (Readers::of(network.security())?, network.clone());
         let bind = || {
             let socket = TcpListener::bind(address)?;
             socket.set_nonblocking(true)?;
-            io::Result::Ok(Self { address: socket.local_addr()?, socket, network: network.clone() })
+            io::Result::Ok(Self { address: socket.local_addr()?, socket, network, readers })
         };
         bind().map_err(|error| {
             let cause = format!("cannot serve the status page on {address}: {error}");
@@ -89,11 +93,10 @@ impl Page {
 
     /// Serves until the result is dropped.
     pub fn spawn(self, inbox: Inbox, peers: Arc<Peers>) -> io::Result<oneshot::Sender<()>> {
-        let Self { socket, network, address } = self;
-        let tls = network.security().credentials().cloned();
+        let Self { socket, network, address, readers } = self;
         let client = Mutex::new((Vec::new(), Client::new(Vec::new(), network.clone())));
         let mut router = routes(Backend { inbox, peers, network, client });
-        if tls.is_none() && address.ip().is_loopback() {
+        if !matches!(readers, Readers::Holders(_)) && address.ip().is_loopback() {
             router = router.layer(map_request(refuse_other_sites));
         }
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -102,7 +105,7 @@ impl Page {
             tokio::net::TcpListener::from_std(socket)?
         };
         let (keep_serving, dropped) = oneshot::channel();
-        runtime.spawn(listener::serve(socket, tls, router));
+        runtime.spawn(listener::serve(socket, readers, router));
         thread::Builder::new().name("page".into()).spawn(move || runtime.block_on(dropped))?;
         Ok(keep_serving)
     }
