@@ -85,14 +85,17 @@ class Connection:
 
 def _confine_torch_distributed(ip: str) -> None:
     """Its ports have no authentication. They stay on loopback, or on a network that is trusted."""
-    if ip_address(ip).is_loopback:
-        os.environ.setdefault("NCCL_SOCKET_IFNAME", "lo")
-        return
+    is_trusted = _is_on("TRUSTED_NETWORK") or _is_on("INSECURE_NETWORK")
+    named = os.environ.get("GLOO_SOCKET_IFNAME", "")
     # NCCL_SOCKET_IFNAME is nobody's consent, because many clusters set it for every user.
-    names_interface = bool(os.environ.get("GLOO_SOCKET_IFNAME"))
-    if _is_on("INSECURE_NETWORK") or setting("CREDENTIALS") is None:
-        return  # Without either, the host itself refuses to listen there.
-    if not (names_interface or _is_on("TRUSTED_NETWORK")):
+    if ip_address(ip).is_loopback:
+        if not (is_trusted and "NCCL_SOCKET_IFNAME" in os.environ):
+            os.environ["NCCL_SOCKET_IFNAME"] = "lo"
+    elif is_trusted or setting("CREDENTIALS") is None:
+        pass  # Without credentials or --insecure-network, the host itself refuses to listen there.
+    elif ip_address(ip) in _native.addresses_of(named.split(",")):
+        os.environ["NCCL_SOCKET_IFNAME"] = f"={named}"
+    else:
         raise refusal(
             f"torch.distributed would listen on {ip}, where credentials do not protect it: whoever "
             "reaches its ports can read or forge gradients, and run code in a sharded script",

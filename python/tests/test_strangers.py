@@ -10,6 +10,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack, closing, suppress
+from ipaddress import ip_address
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -18,9 +19,9 @@ import torch.distributed as dist
 
 import spareline
 from cluster import PATIENCE_S, SPARELINE, Cluster, SecuredCluster
-from spareline import master_store
+from spareline import _native, master_store
 from spareline._native import Peer, Seal
-from spareline.connection import Connection, host_file
+from spareline.connection import Connection, _confine_torch_distributed, host_file
 from spareline.parallel.backends import Backends
 from spareline.parallel.connections import Connections
 from spareline.parallel.process_group import Subgroup
@@ -329,7 +330,7 @@ for batch in run.batches(torch.utils.data.DataLoader(torch.ones(8, 1)), steps=10
 def test_a_run_on_one_machine_is_closed_to_strangers(cluster: Cluster, monkeypatch):
     cluster.command("credentials", keys := cluster.out / "keys")
     monkeypatch.setenv("SPARELINE_CREDENTIALS", str(keys))
-    monkeypatch.delenv("NCCL_SOCKET_IFNAME", raising=False)
+    monkeypatch.setenv("NCCL_SOCKET_IFNAME", "^lo")
     (script := cluster.out / "train.py").write_text(OWN_GROUP)
     cluster.launch("--coordinators 1 --checkpoint-every 5", script)
     cluster.until("it trains", lambda: cluster.status().get("step", 0) > 5)
@@ -350,6 +351,13 @@ def test_a_run_on_one_machine_is_closed_to_strangers(cluster: Cluster, monkeypat
     monkeypatch.delenv("SPARELINE_CREDENTIALS")
     hold = subprocess.run([SPARELINE, "hold"], env=os.environ | cluster.access, capture_output=True)
     assert b"demands credentials" in hold.stderr
+
+    cluster.stop()
+    cluster.launch("", script)
+    cluster.finish(2)
+    by_hand = [SPARELINE, "coordinator", "--name=c0", "--dir", cluster.dir / "nodes/c0"]
+    said = subprocess.run(by_hand, env=os.environ | cluster.access, capture_output=True, timeout=60)
+    assert "has had credentials" in cluster.output() and b"has had credentials" in said.stderr
 
 
 def test_a_groups_own_collectives_listen_at_the_hosts_address(monkeypatch):
@@ -380,9 +388,34 @@ def test_credentials_alone_do_not_open_torch_distributed(secured, monkeypatch, c
     variables = {"SPARELINE_DIR": str(secured.dir), "SPARELINE_LISTEN": "192.0.2.1:0"}
     for name, value in (secured.access | variables | ({consent: "1"} if consent else {})).items():
         monkeypatch.setenv(name, value)
-    is_given = consent not in (None, "NCCL_SOCKET_IFNAME")
+    is_given = consent == "SPARELINE_TRUSTED_NETWORK"
     with pytest.raises(OSError if is_given else spareline.BadInputError, match=r"192\.0\.2\.1"):
         Connection(0, [], None)
+
+
+@pytest.mark.parametrize(
+    ("ip", "named", "nccl"),
+    [
+        ("127.0.0.1", "", "lo"),
+        ("192.0.2.1", "ib0,eth0", "=ib0,eth0"),
+        ("192.0.2.1", "ib0", None),
+        ("0.0.0.0", "eth0", None),
+    ],
+)
+def test_naming_an_interface_opens_no_other(monkeypatch, ip: str, named: str, nccl: str | None):
+    assert ip_address("127.0.0.1") in _native.addresses_of(["lo"]) and not _native.addresses_of([])
+    monkeypatch.setattr(
+        _native, "addresses_of", lambda it: [ip_address("192.0.2.1")] * ("eth0" in it)
+    )
+    monkeypatch.setenv("SPARELINE_CREDENTIALS", "keys")
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", named)
+    monkeypatch.setenv("NCCL_SOCKET_IFNAME", "eth1")
+    if nccl is None:
+        with pytest.raises(spareline.BadInputError, match=f"would listen on {ip}"):
+            _confine_torch_distributed(ip)
+    else:
+        _confine_torch_distributed(ip)
+        assert os.environ["NCCL_SOCKET_IFNAME"] == nccl
 
 
 @pytest.mark.parametrize("name", ["127.0.0.9", "0x7f000009"])

@@ -49,10 +49,12 @@ pub fn machine_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
-/// The variables that keep Gloo and NCCL on loopback, but for those that the user has set.
+/// The variables that keep Gloo and NCCL on loopback. A user's own `GLOO_SOCKET_IFNAME` stands, but
+/// many clusters set NCCL's for everybody.
 pub fn loopback_interfaces() -> impl Iterator<Item = (OsString, OsString)> {
-    let names = ["GLOO_SOCKET_IFNAME", "NCCL_SOCKET_IFNAME"].into_iter();
-    names.filter(|name| env::var_os(name).is_none()).map(|name| (name.into(), "lo".into()))
+    let gloo =
+        Some("GLOO_SOCKET_IFNAME").filter(|it| env::var_os(it).is_none_or(|it| it.is_empty()));
+    gloo.into_iter().chain(["NCCL_SOCKET_IFNAME"]).map(|name| (name.into(), "lo".into()))
 }
 
 impl Script {

@@ -1,6 +1,6 @@
 //! What keeps strangers out of a host's store and its folder.
 
-use std::path::PathBuf;
+use std::{net::IpAddr, path::PathBuf};
 
 use pyo3::prelude::*;
 use spareline_net::{Role, Security};
@@ -38,4 +38,11 @@ impl Seal {
 #[pyfunction]
 pub fn own_folder(path: PathBuf) -> PyResult<PathBuf> {
     spareline_node::own_folder(&path).map_err(failure)
+}
+
+/// The addresses of the network interfaces that have these names.
+#[pyfunction]
+pub fn addresses_of(interfaces: Vec<String>) -> PyResult<Vec<IpAddr>> {
+    let all = if_addrs::get_if_addrs()?;
+    Ok(all.iter().filter(|it| interfaces.contains(&it.name)).map(|it| it.ip()).collect())
 }
