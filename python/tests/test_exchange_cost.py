@@ -70,7 +70,9 @@ def cost_of(kind, groups: int, monkeypatch, *, is_sharded: bool = False) -> tupl
 
 
 @pytest.mark.parametrize("is_sharded", [False, True])
-@pytest.mark.parametrize(("kind", "gradients"), [(BackendAllReduce, 8.15), (OrderedExchange, 12.25)])
+@pytest.mark.parametrize(
+    ("kind", "gradients"), [(BackendAllReduce, 8.15), (OrderedExchange, 12.25)]
+)
 def test_a_gpu_moves_few_gradients_in_a_lane_of_48(kind, gradients, is_sharded, monkeypatch):
     """Two of them are the copy into the buckets, which DistributedDataParallel makes too."""
     moved, _ = cost_of(kind, 48, monkeypatch, is_sharded=is_sharded)
