@@ -207,8 +207,7 @@ impl SumTracker {
     /// Whether the log lists a sum of this step, and live hosts list all of its files.
     pub fn is_at_hand(&self, view: View, step: Step) -> bool {
         let sum = view.run_state.stored_sums().get(step);
-        view.run_state.spec().stored_sums != StoredSumsMode::Off
-            && sum.is_some_and(|it| self.missing_file(view, step, it).is_none())
+        sum.is_some_and(|it| self.missing_file(view, step, it).is_none())
     }
 
     /// Whether the host has listed its disk since the latest restore.

@@ -39,6 +39,19 @@ fn a_loaded_step_has_no_parts_and_gets_its_logged_norm() {
 }
 
 #[test]
+fn a_run_that_no_longer_stores_sums_loads_those_that_it_has() {
+    let mut run_state = replaying();
+    let mut spec = run_state.spec().clone();
+    spec.stored_sums = spareline_protocol::StoredSumsMode::Off;
+    append(&mut run_state, Entry::Amend(spec));
+    for digest in 10..13 {
+        assert!(run_state.sum_handling().is_load());
+        step(&mut run_state, digest);
+    }
+    assert_eq!(run_state.sum_handling(), SumHandling::Compute);
+}
+
+#[test]
 fn a_late_sum_is_listed_only_for_the_round_that_committed() {
     let mut run_state = training();
     let aborted = run_state.generation();
