@@ -206,6 +206,9 @@ pub struct Inventory {
     /// The shards whose files were wrong or unreadable when they were last read. They do not count
     /// as copies, but they stay on the disk, and count again if a later read succeeds.
     pub damaged: Vec<Shard>,
+    /// Whether the disk may have more intact shards, because a listing or a read has failed in a way
+    /// that [shows nothing](crate::ReadFailure::Unknown).
+    pub may_have_more: bool,
     /// Downloaded shards that could not be written to disk. A restore can use them, but they do not
     /// count as copies.
     pub in_memory: Vec<Shard>,

@@ -1,6 +1,6 @@
 //! What a host hands to its own disk, and what it gets back. None of it crosses the network.
 
-use std::{ops::Range, time::Duration};
+use std::{io, ops::Range, time::Duration};
 
 use bytes::Bytes;
 
@@ -68,7 +68,7 @@ pub enum SumDiskTask {
 /// What the disk says about the files of the stored sums.
 #[derive(Clone, Debug)]
 pub enum SumDiskEvent {
-    /// The files that earlier processes have left. This comes first, once the host has joined.
+    /// The files that earlier processes have left. No file is written before this has come.
     Listed(Vec<SumFile>),
     /// The whole file is synced, and would now survive a loss of power.
     Written {
@@ -77,7 +77,7 @@ pub enum SumDiskEvent {
         /// The sum of the checksums of its blocks.
         checksum: u32,
     },
-    /// The file could not be written, and has been removed.
+    /// The file could not be written or checked. It has been removed, unless it may be intact.
     Failed {
         /// The file that was open.
         file: SumFile,
@@ -90,9 +90,31 @@ pub enum SumDiskEvent {
         file: SumFile,
         /// As in the task.
         reader: Peer,
-        /// `None` if the file is missing or damaged.
-        blocks: Option<Vec<StoredBlock>>,
+        /// All that were asked for, or why there are none.
+        blocks: Result<Vec<StoredBlock>, ReadFailure>,
     },
+}
+
+/// What a read that has failed shows about its file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadFailure {
+    /// The disk has answered that there is no such file.
+    Absent,
+    /// The disk has given bytes, and they are wrong or too few.
+    Damaged,
+    /// Nothing. The file may be intact, so it is kept, read again and waited for.
+    Unknown,
+}
+
+impl From<&io::Error> for ReadFailure {
+    fn from(error: &io::Error) -> Self {
+        use io::ErrorKind::{InvalidData, IsADirectory, NotADirectory, NotFound, UnexpectedEof};
+        match error.kind() {
+            NotFound | NotADirectory | IsADirectory => Self::Absent,
+            InvalidData | UnexpectedEof => Self::Damaged,
+            _ => Self::Unknown,
+        }
+    }
 }
 
 /// A block of a stored sum, whose bytes match its checksum.

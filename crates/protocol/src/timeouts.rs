@@ -93,11 +93,10 @@ timeouts! {
     notice, "notice_s" = 30_000;
     /// A clean stop gives up its last checkpoint when that has made no progress for this long.
     final_save, "final_save_s" = 120_000;
-    /// Before a rollback, the run waits this long for an absent host that has a stored sum or a newer
-    /// checkpoint. Each such host that returns begins the wait anew, up to twice this in all.
+    /// Before a rollback, the run waits this long for a host, a disk or a store that may have the
+    /// steps. Each such host that returns begins the wait anew, up to twice this in all.
     boot_wait, "boot_wait_s" = 900_000;
-    /// The same wait if the job has all of its hosts on other machines. Silent hosts that may have
-    /// the state in memory get as long before a restore that would end in a rollback.
+    /// The same wait for absent hosts, if the job has all of its hosts on other machines.
     sum_holder, "sum_holder_s" = 120_000;
 
     /// A copy, upload or download of a shard fails after this long, plus the time that its bytes

@@ -157,8 +157,8 @@ fn damaged() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "a block is damaged")
 }
 
-pub fn is_finished(path: &Path) -> bool {
-    File::open(path).and_then(|file| last_bytes(&file)).is_ok_and(|end| end == END_MARK)
+pub fn is_finished(path: &Path) -> io::Result<bool> {
+    Ok(last_bytes(&File::open(path)?)? == END_MARK)
 }
 
 fn last_bytes<const N: usize>(file: &File) -> io::Result<[u8; N]> {

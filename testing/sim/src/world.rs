@@ -207,6 +207,11 @@ impl World {
         leaders.flat_map(|it| it.checkpoint_manager().warnings(|host| host.to_string())).collect()
     }
 
+    /// Whether the store has this checkpoint's manifest, whatever the log knows.
+    pub fn has_manifest(&self, step: Step) -> bool {
+        self.store.manifests.contains(&step)
+    }
+
     /// Whether the leader says that no host has looked at the store for a stop.
     pub fn is_store_unchecked(&self) -> bool {
         let mut leaders = self.running_coordinators().filter_map(|(_, machine)| machine.leader());

@@ -34,4 +34,5 @@ mod trailing_sums;
 mod transcripts;
 mod transfers;
 mod trials;
+mod unread_copies;
 mod unreliable_machines;

@@ -9,66 +9,66 @@ use spareline_sim::{Determinism, Disk, Fault, Flaw, Node, Shape, World};
 
 use crate::staging::{at_step, holder};
 
-const SECOND: Duration = Duration::from_secs(1);
-const MINUTE: Duration = Duration::from_secs(60);
-const NEVER: Duration = Duration::from_secs(1 << 20);
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const MINUTE: Duration = Duration::from_secs(60);
+pub const NEVER: Duration = Duration::from_secs(1 << 20);
 
 /// Four noisy groups of two ranks, without spares, of which one is a quorum.
-fn noisy() -> Shape {
+pub fn noisy() -> Shape {
     Shape { determinism: Determinism::Never, spares_per_domain: 0, ..Shape::plain(4, 2) }
 }
 
 /// The same, with a store.
-fn with_store() -> Shape {
+pub fn with_store() -> Shape {
     let mut shape = noisy();
     shape.spec.store = Some("store".into());
     shape
 }
 
-fn without_sums(mut shape: Shape) -> Shape {
+pub fn without_sums(mut shape: Shape) -> Shape {
     shape.spec.stored_sums = StoredSumsMode::Off;
     shape
 }
 
-fn run(world: &World) -> &RunState {
+pub fn run(world: &World) -> &RunState {
     world.run_state().unwrap()
 }
 
 /// Each rollback's step and target.
-fn rollbacks(world: &World) -> Vec<(u64, u64)> {
+pub fn rollbacks(world: &World) -> Vec<(u64, u64)> {
     run(world).steps().rollbacks().map(|it| (it.step.0, it.to.0)).collect()
 }
 
-fn black_out(world: &mut World, fate: impl Fn(Node) -> (Disk, Duration)) {
+pub fn black_out(world: &mut World, fate: impl Fn(Node) -> (Disk, Duration)) {
     for node in world.host_nodes() {
         let (disk, away) = fate(node);
         world.inflict(Fault::Crash { node, disk, loses_power: true }, away);
     }
 }
 
-fn wipe(world: &mut World) {
+pub fn wipe(world: &mut World) {
     black_out(world, |_| (Disk::Empty, SECOND));
 }
 
 /// A blackout after which the hosts that have the sums of rank 0 are back only this late.
-fn black_out_holders(world: &mut World, away: [Duration; 3]) {
+pub fn black_out_holders(world: &mut World, away: [Duration; 3]) {
     let holders = ["g1r0", "g2r0", "g2r1"].map(|slot| holder(world, slot));
     let away = |node| holders.iter().position(|&it| it == node).map_or(SECOND, |at| away[at]);
     black_out(world, |node| (Disk::Kept, away(node)));
 }
 
 /// Whether some more steps commit within the limit.
-fn trains(world: &mut World, steps: u64, limit: Duration) -> bool {
+pub fn trains(world: &mut World, steps: u64, limit: Duration) -> bool {
     let until = Step(world.committed().0 + steps);
     world.run_until(limit, |it| it.committed() >= until).unwrap()
 }
 
-fn give(world: &mut World, command: Command) {
+pub fn give(world: &mut World, command: Command) {
     world.command(command);
     world.run_for(SECOND / 2).unwrap();
 }
 
-fn save_at(world: &mut World, step: u64) {
+pub fn save_at(world: &mut World, step: u64) {
     world.command(Command::Hold { after: Some(Step(step)) });
     assert_eq!(world.run_until(MINUTE, |it| it.committed() == Step(step)), Ok(true));
     for command in [Command::Save, Command::Save, Command::Resume] {
@@ -77,7 +77,7 @@ fn save_at(world: &mut World, step: u64) {
 }
 
 /// A run that has saved step 10, and has just committed `step`.
-fn saved_at_10(shape: Shape, step: u64) -> World {
+pub fn saved_at_10(shape: Shape, step: u64) -> World {
     let mut world = at_step(shape, 1, 1);
     save_at(&mut world, 10);
     assert!(trains(&mut world, step - 10, MINUTE));
@@ -93,7 +93,7 @@ fn halt(world: &World) -> &str {
 }
 
 #[track_caller]
-fn assert_waits(world: &mut World, time: Duration, parts: &[&str]) {
+pub fn assert_waits(world: &mut World, time: Duration, parts: &[&str]) {
     assert!(!trains(world, 1, time));
     let said = world.impasse().unwrap_or_default();
     assert!(parts.iter().all(|it| said.contains(it)), "{said}");
@@ -200,7 +200,7 @@ fn a_newer_checkpoint_on_an_absent_machine_is_waited_for_although_no_sum_leads_t
 /// The log lists two holders of a shard. One that has been replaced in its absence keeps its copy.
 #[test]
 fn a_new_leader_waits_for_a_copy_that_the_log_no_longer_lists() {
-    for (away, to) in [(MINUTE, 20), (NEVER, 10)] {
+    for (away, to) in [(MINUTE, 20), (MINUTE * 14, 20), (NEVER, 10)] {
         let mut shape = without_sums(with_store());
         shape.spec.checkpoint_every_steps = 10;
         let mut world = at_step(shape, 1, 15);
@@ -224,7 +224,7 @@ fn a_new_leader_waits_for_a_copy_that_the_log_no_longer_lists() {
         world.inflict(crash(world.leader().unwrap(), Disk::Kept), SECOND);
         world.run_for(SECOND * 5).unwrap();
         give(&mut world, Command::Resume);
-        assert!(trains(&mut world, 2, MINUTE * 4));
+        assert!(trains(&mut world, 2, away.min(MINUTE * 15) + MINUTE * 2));
         assert_eq!(Vec::from_iter(rollbacks(&world).iter().map(|it| it.1)), [to]);
     }
 }

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use spareline_node::{Event, Moment, write_atomically};
-use spareline_protocol::{RunId, Shard, ShardId};
+use spareline_protocol::{ReadFailure, RunId, Shard, ShardId};
 use tokio::time::{Instant, sleep};
 
 use super::{ShardStore, name, partial::Partial, stamp::Stamp};
@@ -241,7 +241,11 @@ impl ShardStore {
             return false;
         }
         // The leader may have had the shard removed during the read. It is then in neither list.
-        match self.read_back(shard, mode).await {
+        let read = self.read_back(shard, mode).await;
+        let is_unread =
+            read.as_ref().is_err_and(|it| ReadFailure::from(it) == ReadFailure::Unknown);
+        let is_news = self.note_unread(shard, is_unread);
+        match read {
             Ok(()) if was_damaged => {
                 self.record_stored(&shard);
                 self.change(|state| state.shards.extend(state.damaged.take(&shard)));
@@ -250,9 +254,17 @@ impl ShardStore {
                 self.record_damaged(&shard, &error);
                 self.change(|state| state.damaged.extend(state.shards.take(&shard)));
             }
+            Err(_) if was_damaged && is_news => self.change(|_| {}),
             _ => {}
         }
         self.has(&shard)
+    }
+
+    /// Returns whether the read before had ended otherwise.
+    fn note_unread(&self, shard: Shard, is_unread: bool) -> bool {
+        let state = &mut *self.0.state.lock();
+        state.unread.retain(|it| state.damaged.contains(it) || state.shards.contains(it));
+        if is_unread { state.unread.insert(shard) } else { state.unread.remove(&shard) }
     }
 
     fn record_damaged(&self, shard: &Shard, error: &io::Error) {
@@ -327,6 +339,7 @@ impl ShardStore {
             drop(shard_store.remove_partials_once());
             let mut found = scan(&shard_store.0.folder)?;
             shard_store.change(|state| {
+                state.is_listed = true;
                 found.retain(|shard| !state.damaged.contains(shard) && state.shards.insert(*shard));
             });
             io::Result::Ok(found)

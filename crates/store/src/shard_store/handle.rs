@@ -86,6 +86,9 @@ pub(super) struct State {
     pub(super) shards: BTreeSet<Shard>,
     pub(super) saved: BTreeMap<ShardId, Shard>,
     pub(super) damaged: BTreeSet<Shard>,
+    /// Those of `damaged` whose last read gave an error, and no wrong bytes.
+    pub(super) unread: BTreeSet<Shard>,
+    pub(super) is_listed: bool,
     /// When each sound shard was last written or scrubbed, and how its file looked then.
     pub(super) stamps: BTreeMap<Shard, (Stamp, tokio::time::Instant)>,
     /// Downloads that could not be written to disk, all of one step. The leader says when to free
@@ -187,6 +190,7 @@ impl ShardStore {
                 shards: state.shards.iter().copied().collect(),
                 saved: state.saved.values().copied().collect(),
                 damaged: state.damaged.iter().copied().collect(),
+                may_have_more: !state.is_listed || !state.unread.is_disjoint(&state.damaged),
                 in_memory: state.in_memory.keys().copied().collect(),
                 jobs: state.jobs.iter().map(|(&job_id, job)| (job_id, job.outcome())).collect(),
                 disk_trouble: state.disk_trouble.clone(),

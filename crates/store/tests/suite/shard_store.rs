@@ -200,6 +200,22 @@ async fn a_shard_is_copied_and_a_damaged_holder_is_passed_over() {
 }
 
 #[tokio::test]
+async fn a_disk_may_have_more_shards_for_as_long_as_it_cannot_be_listed() {
+    let dir = tempdir().unwrap();
+    let shards = dir.path().join("shards");
+    std::os::unix::fs::symlink(&shards, &shards).unwrap();
+    let mut host = Host::start(dir.path(), None);
+    assert!(host.until(|_| true).await.may_have_more);
+    fs::remove_file(shards).unwrap();
+    host.until(|inventory| !inventory.may_have_more).await;
+
+    let (shard, _) = host.save(5, 1000).await;
+    host.corrupt();
+    host.shard_store.fetch(Source { shard, holders: Vec::new() });
+    assert!(!host.until(|inventory| inventory.damaged.len() == 1).await.may_have_more);
+}
+
+#[tokio::test]
 async fn a_load_beside_the_first_reading_vouches_only_for_a_sound_shard() {
     let dirs = [(); 2].map(|()| tempdir().unwrap());
     let mut first = Host::start(dirs[0].path(), None);

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use spareline_host_core::Event;
-use spareline_protocol::{StoredBlock, SumDiskEvent, SumDiskTask, SumFile};
+use spareline_protocol::{ReadFailure, StoredBlock, SumDiskEvent, SumDiskTask, SumFile};
 
 use crate::{
     model::mix,
     runtime::buffer::WORDS_BYTES_MAX,
     state::{
         event::{BackgroundWork, Local},
+        fault::Fault,
         node::Node,
         sum_disk::{SumFileContent, TrimmedBlock},
     },
@@ -114,6 +115,7 @@ impl World {
 
     fn perform_sum_task(&mut self, node: Node, task: SumDiskTask) {
         let is_full = self.is_disk_full(node);
+        let can_read = !self.has(|fault| *fault == Fault::ReadErrors(node));
         let files = &mut self.hosts[node.0].disk.sums.files;
         let event = match task {
             SumDiskTask::Create { file, .. } | SumDiskTask::Finish(file) if is_full => {
@@ -160,7 +162,9 @@ impl World {
             }
             SumDiskTask::Read { file, blocks, reader, .. } => {
                 let read = |&block: &u32| Some(pad(block, files.get(&file)?.blocks.get(&block)?));
-                SumDiskEvent::Read { file, reader, blocks: blocks.iter().map(read).collect() }
+                let blocks = blocks.iter().map(|it| read(it).ok_or(ReadFailure::Damaged));
+                let blocks = if can_read { blocks.collect() } else { Err(ReadFailure::Unknown) };
+                SumDiskEvent::Read { file, reader, blocks }
             }
         };
         if let SumDiskEvent::Failed { file, .. } = event {

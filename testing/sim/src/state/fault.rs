@@ -120,6 +120,8 @@ pub enum Fault {
     /// A shard on the node's disk goes bad.
     Rot(Node),
     DiskFull(Node),
+    /// Reads of the host's stored sums fail, although the files are intact.
+    ReadErrors(Node),
     /// A shard in the store goes missing.
     StoreRot,
     /// The store refuses every request.
@@ -191,6 +193,7 @@ impl Fault {
             | Self::WrongSign(node)
             | Self::Rot(node)
             | Self::DiskFull(node)
+            | Self::ReadErrors(node)
             | Self::Drain(node)
             | Self::StopInScript(node)
             | Self::Terminate(node) => vec![node],

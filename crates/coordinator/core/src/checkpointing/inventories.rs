@@ -11,6 +11,8 @@ use crate::run_state::PlacedShard;
 pub struct Inventories {
     /// By host, whether it has sent an inventory in its current session.
     has_reported: Vec<bool>,
+    /// The hosts whose disks may have more than their inventories list.
+    unsure: BTreeSet<HostId>,
     /// Those of the inventories that list any shard.
     disks: BTreeMap<HostId, HostDisk>,
     holders: BTreeMap<Shard, Vec<HostId>>,
@@ -50,6 +52,7 @@ impl Inventories {
         }
         self.has_reported.resize(self.has_reported.len().max(host.index() + 1), false);
         self.has_reported[host.index()] = true;
+        self.unsure.extend(inventory.may_have_more.then_some(host));
         if let Some(trouble) = &inventory.disk_trouble {
             self.troubles.insert(host, trouble.clone());
         }
@@ -59,6 +62,7 @@ impl Inventories {
     pub fn forget(&mut self, host: HostId) {
         self.version += 1;
         self.troubles.remove(&host);
+        self.unsure.remove(&host);
         self.has_reported.get_mut(host.index()).into_iter().for_each(|it| *it = false);
         let Some(disk) = self.disks.remove(&host) else { return };
         disk.shards.iter().for_each(|shard| unlist(&mut self.holders, host, shard));
@@ -100,6 +104,11 @@ impl Inventories {
 
     pub fn has_reported(&self, host: HostId) -> bool {
         self.has_reported.get(host.index()) == Some(&true)
+    }
+
+    /// Whether the host is known to have no intact shard besides those that it has reported.
+    pub fn has_reported_all(&self, host: HostId) -> bool {
+        self.has_reported(host) && !self.unsure.contains(&host)
     }
 
     /// The file that the host last made of its own state under this ID.

@@ -24,6 +24,7 @@ mod spread;
 mod store_health;
 #[cfg(test)]
 mod tests;
+mod unreported_uploads;
 mod upload;
 
 use std::{
@@ -44,7 +45,7 @@ use self::{
     inventories::Inventories,
     jobs::{Ended, Jobs},
     load_sources::LoadSources,
-    pending::{BadRead, Departures, Purpose, Save, SaveProgress, Search, Upload},
+    pending::{BadRead, Departures, Purpose, Save, SaveProgress, Search, SoughtUpload, Upload},
     proposals::Proposals,
     spread::RoundRobin,
     store_health::StoreHealth,
@@ -109,6 +110,7 @@ pub struct CheckpointManager {
     bad_in_store: BTreeMap<ShardId, BadRead>,
     /// The shards that one download has found damaged. That counts only if a second one agrees.
     doubted: BTreeSet<ShardId>,
+    sought_uploads: BTreeMap<Step, SoughtUpload>,
     /// Since when a change of assignment has been waiting for copies, and when it last asked.
     move_wait: Option<(Now, Now)>,
 
@@ -161,6 +163,7 @@ impl CheckpointManager {
             store_down_since: None,
             bad_in_store: BTreeMap::new(),
             doubted: BTreeSet::new(),
+            sought_uploads: BTreeMap::new(),
             move_wait: None,
             save_trouble: None,
             under_replicated: 0,
@@ -395,7 +398,11 @@ impl CheckpointManager {
         if matches!(outcome, Outcome::Failed(_)) {
             self.inventories.quarantine(now, host);
         }
-        if !matches!(job, Job::Copy(_) | Job::Verify(_) | Job::FindOrigin(_)) {
+        let is_sought = matches!(&job, Job::Confirm(it) if !self.unconfirmed.contains(&it.step));
+        // A store is not failing if it lacks what it was never known to have.
+        if is_sought && matches!(outcome, Outcome::Missing(_)) {
+            self.store.note(now, host, &Outcome::Done);
+        } else if !matches!(job, Job::Copy(_) | Job::Verify(_) | Job::FindOrigin(_)) {
             self.store.note(now, host, &outcome);
         }
         match (&job, &outcome) {
@@ -405,6 +412,7 @@ impl CheckpointManager {
             (Job::Record { record, .. }, Outcome::Done) => {
                 self.proposals.add(CatalogEntry::Recorded { revision: record.revision() });
             }
+            (Job::Confirm(it), _) if is_sought => self.on_upload_sought(it.step, &outcome),
             (Job::Confirm(manifest), _) => self.on_confirmed(cluster, manifest.step, &outcome),
             (Job::FindOrigin(_), _) => self.on_origin_sought(now, &outcome),
             (Job::Download { shard, .. }, _) => self.on_downloaded(now, shard.id, &outcome),

@@ -242,6 +242,7 @@ impl ModelShardStore {
             shards: self.shards.iter().copied().collect(),
             saved: self.saved.values().copied().collect(),
             damaged: self.damaged.iter().copied().collect(),
+            may_have_more: false,
             jobs: self
                 .jobs
                 .iter()

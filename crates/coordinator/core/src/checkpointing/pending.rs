@@ -99,6 +99,15 @@ pub struct BadRead {
     pub is_damaged: bool,
 }
 
+/// What the store has said of a checkpoint that the log does not list there.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SoughtUpload {
+    AskedAt(Now),
+    /// The store has failed, and is asked again.
+    Unknown,
+    Absent,
+}
+
 /// A restore is waiting for shards from a store that is absent or failing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ShardWait {

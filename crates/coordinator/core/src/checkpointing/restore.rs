@@ -54,26 +54,12 @@ impl CheckpointManager {
         self.first_usable(now, cluster, ahead)
     }
 
-    /// The hosts that have not listed their disks, and that would complete a checkpoint ahead of the replay.
-    pub fn unheard_holders(&self, cluster: &ClusterView) -> BTreeSet<HostId> {
-        let ahead = cluster.catalog.restorable().rev().take_while(|it| it.step > cluster.position);
-        let mut holders = BTreeSet::new();
-        for checkpoint in ahead.filter(|it| it.on_disks) {
-            let silent = |placed| self.inventories.silent(cluster, placed);
-            let missing = self.missing(cluster, checkpoint, false);
-            if missing.iter().all(|it| silent(it).next().is_some()) {
-                holders.extend(missing.into_iter().flat_map(silent));
-            }
-        }
-        holders
-    }
-
     /// The hosts that may have any shard ahead of the replay. The log lists two holders, and a new
     /// leader learns of a further copy, such as a former holder's, only from that host.
     pub fn possible_holders(&self, cluster: &ClusterView) -> BTreeSet<HostId> {
         let has_any =
             cluster.catalog.restorable().any(|it| it.on_disks && it.step > cluster.position);
-        let is_heard = |host| cluster.is_alive(host) && self.inventories.has_reported(host);
+        let is_heard = |host| cluster.is_alive(host) && self.inventories.has_reported_all(host);
         cluster.host_ids().filter(|&host| has_any && !is_heard(host)).collect()
     }
 
@@ -194,6 +180,7 @@ impl CheckpointManager {
         }
         let may_come = checkpoint.in_store
             && self.try_store(now, cluster, &missing, fallback, patience)
+            || self.seek_upload(now, cluster, checkpoint) && patience.is_some()
             || self.may_be_on_unheard_host(now, cluster, patience)
             || missing.iter().all(|placed| self.may_reappear(now, cluster, placed, patience));
         if may_come { Choice::Undecided } else { Choice::Nothing }
@@ -482,6 +469,7 @@ impl CheckpointManager {
         self.store_down_since = None;
         self.bad_in_store.clear();
         self.doubted.clear();
+        self.sought_uploads.clear();
     }
 }
 

@@ -89,20 +89,31 @@ pub struct Loader {
     slow: BTreeSet<Incarnation>,
     /// The sum of the step in flight. It outlives an aborted round.
     current: Option<((RestoreId, Step), Content)>,
+    /// What had come of that sum when the leader had the step computed instead. If that gives other
+    /// bits, the load goes on from here, or a slow holder would never get to the end.
+    interrupted: Option<((RestoreId, Step), Content)>,
 }
 
 impl Loader {
     /// `layout` is given if the host takes part in the round.
     pub(super) fn begin_round(&mut self, view: &ClusterView, layout: Option<&Layout>) {
-        let round = &view.round;
+        let (round, id) = (&view.round, (view.round.restore, view.round.step));
+        let begun = self.current.take().or(self.interrupted.take()).filter(|it| it.0 == id);
         let (SumHandling::Load(sum), Some(layout), Some(slot)) =
             (&round.sum, layout, view.active_slot())
         else {
-            self.current = None;
+            self.interrupted = begun;
+            // The answers to open requests will be dropped.
+            if let Some((_, Content::Fetching(download))) = &mut self.interrupted {
+                for stripe in download.stripes.values_mut() {
+                    stripe.give_up_holder();
+                    stripe.failed.clear();
+                }
+            }
             return;
         };
-        let id = (round.restore, round.step);
-        if self.current.as_ref().is_some_and(|(current, _)| *current == id) {
+        if begun.is_some() {
+            self.current = begun;
             return;
         }
         let blocks = view.blocks(layout, slot.rank, sum.participants as usize);
@@ -311,6 +322,18 @@ mod tests {
         loader.on_heard(ms(1000), peer(1).incarnation);
         loader.expire(ms(1000), TIMEOUT);
         assert_eq!(asked(&mut loader, &view, 1000), (vec![], vec![]));
+    }
+
+    #[test]
+    fn a_load_keeps_its_blocks_while_the_step_is_computed_in_vain() {
+        let (mut loader, load) = loading();
+        asked(&mut loader, &load, 0);
+        send(&mut loader, 1, 7);
+        loader.begin_round(&view(&[0, 1], 5), Some(&layout()));
+        assert_eq!((asked(&mut loader, &load, 0).0, loader.sum()), (vec![], None));
+        loader.begin_round(&load, Some(&layout()));
+        assert_eq!(asked(&mut loader, &load, 0), (vec![], vec![]));
+        assert_eq!(loader.sum(), Some(&[float(1.0)][..]));
     }
 
     #[test]

@@ -3,10 +3,10 @@
 //! The run first waits for the machines that may bring one of the two. A pause loses no commit, and
 //! after a blackout machines boot minutes apart. The newer checkpoint is `restores`' to take.
 
-use spareline_protocol::{Ending, Now, Refusal, Step};
+use spareline_protocol::{Ending, HostId, Now, Refusal, Step};
 
 use super::{
-    impasse_wait::{Holders, ImpasseWait},
+    impasse_wait::{ImpasseWait, Sources, names},
     pause::Pause,
     restores::Restores,
     starting_hosts::StartingHosts,
@@ -20,8 +20,6 @@ use crate::{
     },
     run_state::{Entry, Impasse, RunState},
 };
-
-const HOSTS_NAMED_MAX: usize = 8;
 
 impl ImpasseWait {
     pub fn propose(
@@ -38,18 +36,16 @@ impl ImpasseWait {
             *self = Default::default();
         }
         let impasse @ Impasse { step, .. } = run_state.impasse()?;
-        let holders = holders(cx, step);
+        let sources = sources(cx, step);
         let view = cx.view();
-        let (since, timeouts) = (self.observe(view, step, &holders), view.timeouts());
+        let (since, timeouts) = (self.observe(view, step, &sources), view.timeouts());
         if run_state.is_rollback_ordered() {
             return roll_back(cx, restores, verification);
         }
-        if !cx.storage.sums.is_at_hand(view, step) {
-            self.at_hand_since = None;
-        } else if now < *self.at_hand_since.get_or_insert(now) + timeouts.sum_holder {
+        if self.take_retry(now) {
             return Some(Entry::RetrySum(step));
         }
-        let mut end = self.end(view, since, &holders);
+        let mut end = self.end(view, since, &sources);
         // A new host may bring an earlier one's disk, and a checkpoint may be on its way.
         if pause.has_arrivals(now) {
             end = end.max(since + timeouts.sum_holder);
@@ -70,40 +66,34 @@ impl ImpasseWait {
                 now >= end.min(since + timeouts.sum_holder) && !starting_hosts.are_awaited(view);
             return is_over.then(|| Entry::End(Ending::Stopped(run_state.committed())));
         }
-        let is_held = run_state.hold().is_some_and(|it| it.after <= run_state.committed());
+        // A hold that was given while a step was in flight names that step.
+        let is_held = run_state.hold().is_some_and(|it| it.after <= run_state.committed().next());
         let bound = run_state.rollback_bound();
         if now < end || is_held || bound.is_some() {
-            self.shown = Some(describe(view, impasse, &holders, bound, (!is_held).then_some(end)));
+            self.shown = Some(describe(view, impasse, &sources, bound, (!is_held).then_some(end)));
             return None;
         }
         halt(run_state, impasse).or_else(|| roll_back(cx, restores, verification))
     }
 }
 
-fn holders(cx: &mut Context, step: Step) -> Holders {
+fn sources(cx: &mut Context, step: Step) -> Sources {
     let run_state = cx.run_state;
-    let of_shards = cx.with_cluster(|it, cluster| it.unheard_holders(cluster));
-    let of_unlisted = cx.with_cluster(|it, cluster| it.possible_holders(cluster));
-    let (view, mut holders) = (cx.view(), Holders::default());
-    let has_sum = run_state.stored_sums().get(step).is_some();
-    let is_sought = run_state.sought_sum().is_some_and(|(sought, _)| sought == step);
-    for (host, _) in run_state.assignments().hosts() {
-        let is_unheard = !cx.storage.sums.has_reported(view, host);
-        let may_have_sum = has_sum && is_unheard;
-        // One step, of a sum that may never have been written, is not worth a machine's boot.
-        let may_have_sought = is_sought
-            && is_unheard
-            && (view.is_alive(host) || run_state.may_have_worked_in(host, step));
-        let has_shard = of_shards.contains(&host);
-        if !view.is_alive(host)
-            && (has_shard || may_have_sum && run_state.may_have_worked_in(host, step))
-        {
-            holders.booting.insert(host);
-        } else if has_shard || may_have_sum || may_have_sought || of_unlisted.contains(&host) {
-            holders.others.insert(host);
-        }
-    }
-    holders
+    let (of_shards, has_store) = cx.with_cluster(|it, cluster| {
+        (it.possible_holders(cluster), it.may_store_have_more(cluster))
+    });
+    let (view, sums) = (cx.view(), &cx.storage.sums);
+    let may_have_sum = run_state.stored_sums().get(step).is_some()
+        || run_state.sought_sum().is_some_and(|(sought, _)| sought == step);
+    // The log does not show which spares have kept copies.
+    let may_hold = |&host: &HostId| {
+        let had_left = view.is_dismissed(host) && !run_state.may_have_worked_in(host, step);
+        !had_left && (of_shards.contains(&host) || may_have_sum && !sums.has_reported(view, host))
+    };
+    let mut hosts = Vec::from_iter(run_state.assignments().hosts().map(|it| it.0).filter(may_hold));
+    // The status names the likeliest first.
+    hosts.sort_by_key(|&host| !run_state.may_have_worked_in(host, step));
+    Sources { hosts, is_sum_listed: sums.is_at_hand(view, step), has_store }
 }
 
 /// The rollback, once every lane has the logged state.
@@ -158,23 +148,33 @@ fn halt(run_state: &RunState, Impasse { step, has_changed }: Impasse) -> Option<
 fn describe(
     view: View,
     impasse: Impasse,
-    holders: &Holders,
+    sources: &Sources,
     bound: Option<String>,
     end: Option<Now>,
 ) -> Refusal {
-    let (run_state, count) = (view.run_state, holders.booting.len() + holders.others.len());
-    let hosts = holders.booting.iter().chain(&holders.others).take(HOSTS_NAMED_MAX);
-    let names = Vec::from_iter(hosts.map(|&it| run_state.assignments().host(it).name.as_str()));
-    let absent = match count - names.len() {
-        _ if count == 0 => String::new(),
-        0 => format!("; waiting for {}", names.join(", ")),
-        more => format!("; waiting for {} and {more} more", names.join(", ")),
+    let (run_state, hosts) = (view.run_state, &sources.hosts);
+    let (absent, hint) = match hosts[..] {
+        _ if sources.is_sum_listed => (
+            "; live hosts list its stored sum, but have not delivered it".into(),
+            "look in the hosts' logs for errors of their disks and links",
+        ),
+        [] if sources.has_store => (
+            "; waiting for the store, which may have a newer checkpoint".into(),
+            "check that the hosts can read the store",
+        ),
+        [] => (
+            String::new(),
+            "no absent host is known to have that step, so check that each host has its folder",
+        ),
+        _ => (
+            format!("; waiting for {}", names(view, hosts)),
+            match hosts.iter().all(|&it| view.is_alive(it)) {
+                true => "check that those hosts can read their disks",
+                false => "start the missing hosts with their folders",
+            },
+        ),
     };
     let to = run_state.position();
-    let hint = match count {
-        0 => "no absent host is known to have that step, so check that each host has its folder",
-        _ => "start the missing hosts with their folders",
-    };
     let (outlook, hint) = match (bound, end) {
         (Some(bound), _) => (
             format!("a rollback to step {to} would give up {bound}"),

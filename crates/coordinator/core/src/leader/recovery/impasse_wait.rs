@@ -1,10 +1,24 @@
 //! How long a replay that cannot go on exactly waits for hosts, before it rolls back.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{HostId, Now, Refusal, Step};
 
 use crate::leader::View;
+
+const HOSTS_NAMED_MAX: usize = 8;
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
+
+/// Whatever may yet give what the replay lacks. Only an answer takes a source off this list: silence
+/// and errors are no evidence of a loss.
+pub(crate) struct Sources {
+    /// They are absent, or have yet to list all that their disks have.
+    pub hosts: Vec<HostId>,
+    /// Whether live hosts list all of the step's sum, although it has not come.
+    pub is_sum_listed: bool,
+    /// Whether the store may have a newer checkpoint than the log knows it to have.
+    pub has_store: bool,
+}
 
 /// The clocks of the wait. They begin anew when the run trains again, when the hosts lose the state
 /// of their replay, as in a second blackout, and with a new leader.
@@ -14,7 +28,8 @@ pub(crate) struct ImpasseWait {
     /// The step that is waited for, and since when.
     step: Option<(Step, Now)>,
     /// Since when live hosts have listed all of that step's sum.
-    pub at_hand_since: Option<Now>,
+    listed_since: Option<Now>,
+    retry_at: Option<Now>,
     /// Every absent host that has been waited for, and those of them that have returned.
     awaited: BTreeSet<HostId>,
     returned: BTreeSet<HostId>,
@@ -23,50 +38,74 @@ pub(crate) struct ImpasseWait {
     pub shown: Option<Refusal>,
 }
 
-/// The hosts that may yet bring what the replay lacks.
-#[derive(Default)]
-pub(crate) struct Holders {
-    /// They are absent, and had a shard of a newer checkpoint or a slot in the step.
-    pub booting: BTreeSet<HostId>,
-    /// They have yet to list their disks, or could have only a spare's sum or an unlisted shard.
-    pub others: BTreeSet<HostId>,
-}
-
 impl ImpasseWait {
     pub fn has_begun(&self) -> bool {
         self.began.is_some()
     }
 
     /// Returns since when this step has been waited for.
-    pub fn observe(&mut self, view: View, step: Step, holders: &Holders) -> Now {
+    pub fn observe(&mut self, view: View, step: Step, sources: &Sources) -> Now {
         self.began.get_or_insert(view.now);
-        if self.step.take_if(|it| it.0 != step).is_some() {
-            self.at_hand_since = None;
+        if self.step.take_if(|it| it.0 != step).is_some() || !sources.is_sum_listed {
+            (self.listed_since, self.retry_at) = (None, None);
+        }
+        if sources.is_sum_listed {
+            self.listed_since.get_or_insert(view.now);
         }
         for &host in self.awaited.iter().filter(|&&it| view.is_alive(it)) {
             if self.returned.insert(host) {
                 self.last_return = view.now;
             }
         }
-        self.awaited.extend(&holders.booting);
+        self.awaited.extend(sources.hosts.iter().filter(|&&it| !view.is_alive(it)));
         self.step.get_or_insert((step, view.now)).1
     }
 
-    /// When the run gives up on these hosts.
-    pub fn end(&self, view: View, since: Now, holders: &Holders) -> Now {
+    /// Whether to ask for a listed sum again. The pauses grow, so that the status shows the wait.
+    pub fn take_retry(&mut self, now: Now) -> bool {
+        let Some(since) = self.listed_since else { return false };
+        self.retry_at.get_or_insert(now + (now.saturating_sub(since) / 4).min(RETRY_PAUSE_MAX));
+        self.retry_at.take_if(|at| now >= *at).is_some()
+    }
+
+    /// When the run gives up on these sources.
+    pub fn end(&self, view: View, since: Now, sources: &Sources) -> Now {
         let (timeouts, began) = (view.timeouts(), self.began.unwrap_or(since));
+        let latest = began + timeouts.boot_wait * 2;
         let booted = match is_elsewhere(view) {
-            true => began + timeouts.sum_holder.min(timeouts.boot_wait),
-            false => (began.max(self.last_return) + timeouts.boot_wait)
-                .min(began + timeouts.boot_wait * 2),
+            true => began + patience(view),
+            false => (began.max(self.last_return) + timeouts.boot_wait).min(latest),
         };
         // A host that returns at the last moment still gets to list its disk.
-        let listed = |&host: &HostId| {
-            let came_at = view.session(host).since.min(began + timeouts.boot_wait * 2).max(since);
-            timeouts.sum_holder + if view.is_alive(host) { came_at } else { began }
+        let of_host = |&host: &HostId| match view.is_alive(host) {
+            true => {
+                booted.max(view.session(host).since.min(latest).max(since) + timeouts.sum_holder)
+            }
+            false => booted,
         };
-        let ends = holders.others.iter().map(listed).chain(holders.booting.first().map(|_| booted));
+        let unread = self.listed_since.into_iter().chain(sources.has_store.then_some(began));
+        let ends =
+            sources.hosts.iter().map(of_host).chain(unread.map(|it| it + timeouts.boot_wait));
         ends.max().unwrap_or_default()
+    }
+}
+
+/// How long an absent host that may have a committed step is waited for.
+pub(super) fn patience(view: View) -> Duration {
+    let timeouts = view.timeouts();
+    match is_elsewhere(view) {
+        true => timeouts.sum_holder.min(timeouts.boot_wait),
+        false => timeouts.boot_wait,
+    }
+}
+
+/// The first few of these hosts, for the status.
+pub(super) fn names(view: View, hosts: &[HostId]) -> String {
+    let name = |&host: &HostId| view.run_state.assignments().host(host).name.as_str();
+    let names = Vec::from_iter(hosts.iter().take(HOSTS_NAMED_MAX).map(name)).join(", ");
+    match hosts.len().saturating_sub(HOSTS_NAMED_MAX) {
+        0 => names,
+        more => format!("{names} and {more} more"),
     }
 }
 

@@ -208,6 +208,8 @@ impl Recovery {
     }
 
     pub fn impasse(&self, run_state: &RunState) -> Option<&Refusal> {
-        run_state.impasse().and(self.impasse_wait.shown.as_ref())
+        let silence =
+            self.restores.silence.as_ref().filter(|_| run_state.phase() == Phase::BelowQuorum);
+        run_state.impasse().and(self.impasse_wait.shown.as_ref()).or(silence)
     }
 }

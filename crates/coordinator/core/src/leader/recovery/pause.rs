@@ -3,8 +3,9 @@
 
 use std::{cell::LazyCell, collections::BTreeSet, ops::Range, time::Duration};
 
-use spareline_protocol::{Activity, GroupSet, HostId, HostPhase, Now, Rank, Timeouts};
+use spareline_protocol::{Activity, GroupSet, HostId, HostPhase, Now, Rank, Refusal, Timeouts};
 
+use super::impasse_wait;
 use crate::{
     leader::{Presence, Session, View, faults::detector::check_last_copy},
     run_state::{Cause, RunState},
@@ -192,15 +193,32 @@ fn lane_sessions(view: View<'_>, rank: Rank) -> impl Iterator<Item = &Session> {
 /// not cost committed steps.
 pub(crate) fn may_wake_with_state(view: View) -> bool {
     let run_state = view.run_state;
-    let is_silent = |(host, _)| view.presence(host) == Presence::Silent && !view.is_dismissed(host);
     run_state.position() == run_state.committed()
         && !(run_state.is_loading()
             || run_state.is_starting_up()
             || run_state.is_rollback_ordered())
         && !view.is_asked_to_stop()
-        && run_state.assignments().hosts().any(is_silent)
-        && lost_lanes(view, view.timeouts().sum_holder).next().is_none()
+        && run_state.assignments().hosts().any(|(host, _)| is_silent(view, host))
+        && lost_lanes(view, impasse_wait::patience(view)).next().is_none()
         && run_state.would_restore_roll_back()
+}
+
+/// What the status says while [`may_wake_with_state`] holds.
+pub(super) fn describe_silence(view: View) -> Refusal {
+    let hosts = view.run_state.assignments().hosts().map(|(host, _)| host);
+    let silent = Vec::from_iter(hosts.filter(|&host| is_silent(view, host)));
+    Refusal::new(
+        format!(
+            "a restore would have to redo steps; waiting up to {} s for {}, which may only be paused",
+            impasse_wait::patience(view).as_secs(),
+            impasse_wait::names(view, &silent),
+        ),
+        "wake the silent hosts, or start them with their folders; `spareline roll-back` ends the wait",
+    )
+}
+
+fn is_silent(view: View, host: HostId) -> bool {
+    view.presence(host) == Presence::Silent && !view.is_dismissed(host)
 }
 
 /// `patience` is how long a silent host is expected back.

@@ -6,7 +6,7 @@
 
 use spareline_protocol::{Command, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind, Step};
 
-use super::pause::{Pause, lost_lane, may_wake_with_state, seem_ready};
+use super::pause::{Pause, describe_silence, lost_lane, may_wake_with_state, seem_ready};
 use crate::{
     checkpointing::Choice,
     leader::{
@@ -38,6 +38,8 @@ impl PendingRewind {
 #[derive(Default)]
 pub(super) struct Restores {
     may_choose_again: bool,
+    /// What the status says while a restore waits for hosts that may wake with the state.
+    pub silence: Option<Refusal>,
     rewind: Option<PendingRewind>,
 }
 
@@ -57,7 +59,7 @@ impl Restores {
     /// checkpoint is ahead of its replay.
     pub fn propose(&mut self, cx: &mut Context, pause: &Pause) -> Option<Entry> {
         let Context { now, run_state, .. } = *cx;
-        self.may_choose_again = false;
+        (self.may_choose_again, self.silence) = (false, None);
         let view = cx.view();
         let is_loading = run_state.is_loading() && run_state.restored_from() > Step(0);
         let is_needed = pause.needs_restore(view)
@@ -82,6 +84,7 @@ impl Restores {
             return after_look_ahead(run_state, choice, is_needed);
         }
         if may_wake_with_state(view) {
+            self.silence = Some(describe_silence(view));
             return None;
         }
         // Hosts that are too few for a replay must not fall back on an older checkpoint.

@@ -1,0 +1,93 @@
+//! Silence and errors are no evidence of a loss. Whoever may have a step gets all of `boot_wait_s`.
+
+use spareline_coordinator_core::run_state::Tier;
+use spareline_protocol::{Command, Step};
+use spareline_sim::{Determinism, Disk, Fault, Shape, World};
+
+use crate::{
+    rollbacks::{
+        MINUTE, NEVER, SECOND, assert_waits, black_out, black_out_holders, give, noisy, rollbacks,
+        run, saved_at_10, trains, wipe, with_store, without_sums,
+    },
+    staging::{at_step, holder},
+};
+
+#[test]
+fn a_sum_whose_reads_fail_is_read_again_for_the_whole_wait() {
+    for (lasting, expected) in
+        [(SECOND * 10, vec![]), (MINUTE * 14, vec![]), (NEVER, vec![(11, 0)])]
+    {
+        let mut world = at_step(noisy(), 1, 10);
+        black_out(&mut world, |_| (Disk::Kept, SECOND));
+        world.host_nodes().for_each(|node| world.inflict(Fault::ReadErrors(node), lasting));
+        assert!(!trains(&mut world, 1, lasting.min(MINUTE * 15)));
+        assert!(trains(&mut world, 2, MINUTE));
+        assert_eq!(rollbacks(&world), expected);
+    }
+}
+
+#[test]
+fn a_held_run_goes_on_reading_a_sum_after_the_wait() {
+    let mut world = at_step(noisy(), 1, 10);
+    black_out(&mut world, |_| (Disk::Kept, SECOND));
+    world.host_nodes().for_each(|node| world.inflict(Fault::ReadErrors(node), MINUTE * 20));
+    let says_why = |it: &World| it.impasse().is_some_and(|it| it.contains("have not delivered"));
+    assert_eq!(world.run_until(MINUTE, says_why), Ok(true));
+    give(&mut world, Command::Hold { after: None });
+    assert!(!trains(&mut world, 1, MINUTE * 21));
+    world.command(Command::Resume);
+    assert!(trains(&mut world, 2, MINUTE));
+    assert_eq!(rollbacks(&world), []);
+}
+
+#[test]
+fn a_spare_that_has_kept_the_sums_gets_as_long_to_boot_as_a_worker() {
+    let shape =
+        Shape { determinism: Determinism::Never, spares_per_domain: 2, ..Shape::plain(1, 1) };
+    let mut world = at_step(shape, 1, 10);
+    give(&mut world, Command::Hold { after: None });
+    world.run_for(SECOND * 5).unwrap();
+    let worker = holder(&world, "g0r0");
+    black_out(&mut world, |it| {
+        if it == worker { (Disk::Empty, SECOND) } else { (Disk::Kept, MINUTE * 14) }
+    });
+    world.command(Command::Resume);
+    assert!(trains(&mut world, 2, MINUTE * 15));
+    assert_eq!(rollbacks(&world), []);
+}
+
+#[test]
+fn paused_hosts_with_the_only_state_get_as_long_too() {
+    let mut world = saved_at_10(Shape { spares_per_domain: 1, ..without_sums(with_store()) }, 13);
+    for group in 0..4 {
+        world.inflict(Fault::Pause(holder(&world, &format!("g{group}r0"))), MINUTE * 14);
+    }
+    assert!(trains(&mut world, 3, MINUTE * 15));
+    assert_eq!(world.counts().restores, 0);
+}
+
+#[test]
+fn a_hold_from_just_before_a_blackout_prolongs_the_wait() {
+    let mut world = at_step(noisy(), 1, 10);
+    give(&mut world, Command::Hold { after: None });
+    assert_eq!((world.committed(), run(&world).hold().unwrap().after), (Step(10), Step(11)));
+    black_out_holders(&mut world, [NEVER; 3]);
+    assert_waits(&mut world, MINUTE * 20, &["an operator holds"]);
+}
+
+#[test]
+fn a_checkpoint_whose_upload_the_log_has_missed_is_found_in_the_store() {
+    for outage in [None, Some(Fault::StoreDown), Some(Fault::StoreAbsent)] {
+        let mut shape = with_store();
+        shape.spec.checkpoint_every_steps = 5;
+        let mut world = at_step(shape, 1, 9);
+        assert_eq!(world.run_until(MINUTE, |it| it.has_manifest(Step(10))), Ok(true));
+        assert_eq!(run(&world).catalog().newest_in(Tier::Store), Some(Step(5)));
+        wipe(&mut world);
+        let node = world.leader().unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, SECOND);
+        outage.into_iter().for_each(|fault| world.inflict(fault, MINUTE * 14));
+        assert!(trains(&mut world, 2, MINUTE * 15));
+        assert_eq!((run(&world).restored_from(), rollbacks(&world)), (Step(10), vec![]));
+    }
+}
