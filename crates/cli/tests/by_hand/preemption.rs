@@ -3,7 +3,7 @@
 use std::{fs, thread::sleep, time::Duration};
 
 use rustix::process::Signal;
-use spareline_coordinator::status::State;
+use spareline_coordinator::status::{State, Status};
 
 use crate::cluster::{COORDINATORS, Cluster};
 
@@ -110,4 +110,23 @@ fn a_leader_whose_majority_goes_saves_the_run_and_goes_on_when_that_is_back() {
     cluster.run("checkpoint export out --store store");
     start(&mut cluster, &others);
     assert_eq!(cluster.until_whole().restores, 0);
+}
+
+#[test]
+fn the_second_stop_of_a_held_run_looks_at_the_store_too() {
+    let mut cluster = training();
+    cluster.run("hold --wait");
+    cluster.run("stop --wait");
+    assert_eq!(HOSTS.map(|name| cluster.exit_code(name)), [Some(0); 3]);
+    cluster.run("resume --if-stopped");
+    cluster.start(&HOSTS);
+    let held = cluster.until("the hosts have loaded it", |it| {
+        it.state == State::Held && it.hosts.iter().all(|host| host.step == Some(it.step))
+    });
+    let folder = format!("store/{}/step-{:012}", held.run_id.unwrap(), held.step.0);
+    fs::remove_dir_all(cluster.path(&folder)).unwrap();
+    cluster.run("stop");
+    let is_noticed = |it: &Status| it.warnings.iter().any(|why| why.contains("the store"));
+    let status = cluster.until("it has looked", |it| it.state == State::Stopped || is_noticed(it));
+    assert!(is_noticed(&status) || cluster.path(&folder).join("manifest.json").exists());
 }

@@ -114,6 +114,7 @@ impl Job {
                 (self.script_errors, self.machine_errors) = Default::default()
             }
             Change::Ended(_) => {
+                self.stop = Stop::default();
                 (self.epilogue, self.suspension) = (EpilogueWatch::new(now), Suspension::new(now))
             }
             _ => {}

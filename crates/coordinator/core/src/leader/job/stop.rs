@@ -49,8 +49,10 @@ impl Stop {
             self.last_replay = None;
             recovery.note_no_stop();
         }
-        if !run_state.is_held() {
+        if run_state.phase() != Phase::Stopping {
             self.stopping_since = None;
+        }
+        if !run_state.is_held() {
             if !is_asked_to_stop {
                 return is_job_ending(cx).then_some(stop);
             }
