@@ -1,4 +1,4 @@
-"""By default a step commits before its sum is on a disk. Here the disks hang in between."""
+"""With `"trailing"` a step commits before its sum is on a disk. Here the disks hang in between."""
 
 import time
 from pathlib import Path
@@ -11,7 +11,10 @@ from cluster.disk import faulty_disk
 from test_rollbacks import check, start
 
 # No wait for the disks runs out, however loaded the machine is.
-OPTIONS = "--groups 2 --min-groups 2 --checkpoint-every 0 --set timeouts.sum_write_s=300"
+OPTIONS = (
+    "--groups 2 --min-groups 2 --checkpoint-every 0 --set timeouts.sum_write_s=300"
+    " --stored-sums trailing"
+)
 
 
 def commit_on_hung_disks(cluster: Cluster) -> Path:

@@ -73,7 +73,7 @@ def check_what_was_durable(judge, entry, lost, t):
         return
     judge.check(
         "D87",
-        len(trained) <= {"auto": 1, "sync": 0}[mode],
+        len(trained) <= {"auto": 0, "sync": 0, "trailing": 1}[mode],
         judge.plan,
         f"{entry} redoes the steps {trained}, although no disk was lost",
     )

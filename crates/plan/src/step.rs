@@ -9,6 +9,8 @@ use crate::{Plan, units::DAY_S};
 const BACKWARD_FRACTION: f64 = 2.0 / 3.0;
 /// Two hosts of the lane store each stripe of a sum, and so does one outside it.
 const SUM_COPIES: f64 = 3.0;
+/// A commit needs one of the lane's two copies. But both are written at once, and share the disks.
+const LANE_COPIES: f64 = 2.0;
 const SHARD_COPIES: f64 = 2.0;
 /// What a host keeps free for the communicators that a fault needs.
 const HEADROOM_GB: f64 = 1.6;
@@ -62,7 +64,10 @@ impl Plan {
         let write_s = self.sums_per_machine_gb() / cluster.disk_gb_s;
         let stored_sum_s = match cluster.stored_sums {
             StoredSumsMode::Sync => exposed(write_s),
-            StoredSumsMode::Auto | StoredSumsMode::Off => (write_s - cluster.step_s).max(0.0),
+            StoredSumsMode::Auto => {
+                exposed(write_s * LANE_COPIES / SUM_COPIES).max(write_s - cluster.step_s)
+            }
+            StoredSumsMode::Trailing | StoredSumsMode::Off => (write_s - cluster.step_s).max(0.0),
         };
         StepParts {
             exchange_s: overhead.exchange_s.unwrap_or(overhead.report_s + slower_s),

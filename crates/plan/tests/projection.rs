@@ -157,8 +157,9 @@ fn the_parts_of_a_step_follow_from_sizes_links_disks_and_microbatches() {
     assert_near(parts("memory_gb_s = 2000").device_s, 0.02, 1e-9);
     assert_near(parts("stored_sums = 'sync'\nmicrobatches = 10").stored_sum_s, 2.0 / 3.0, 1e-9);
     assert_near(parts("stored_sums = 'sync'\nmicrobatches = 1").stored_sum_s, 0.0, 1e-9);
-    assert_near(parts("").stored_sum_s, 0.0, 1e-9);
-    assert_near(parts("disk_gb_s = 0.25").stored_sum_s, 3.0, 1e-9);
+    assert_near(parts("microbatches = 10").stored_sum_s, 1.0 / 3.0, 1e-9);
+    assert_near(parts("stored_sums = 'trailing'").stored_sum_s, 0.0, 1e-9);
+    assert_near(parts("disk_gb_s = 0.25\nstored_sums = 'trailing'").stored_sum_s, 3.0, 1e-9);
     assert_near(parts("disk_gb_s = 0.25\nstored_sums = 'off'").stored_sum_s, 0.0, 1e-9);
     assert_near(parts("microbatches = 1").exchange_s, 0.0, 1e-9);
     assert_near(parts("link_gbit = 47").exchange_s, 0.5 * 4.0 / 3.0, 1e-9);

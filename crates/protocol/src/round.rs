@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Generation, GroupId, GroupSet, Owed, RestoreId, Step, SumHandling, Transfer};
+use crate::{
+    Digest, FailedDisks, Generation, GroupId, GroupSet, Owed, RestoreId, Step, SumHandling,
+    Transfer,
+};
 
 /// One attempt at one step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +53,8 @@ pub struct Round {
     pub dealt: Vec<DealtBatch>,
     /// Whether the sum is computed or loaded, and whether it is stored.
     pub sum: SumHandling,
+    /// The disks that the stripes of the sum avoid. They change only with `generation`.
+    pub failed_disks: FailedDisks,
     /// Whether the backend's all-reduce may add the gradients, in an order of its own.
     pub uses_backend: bool,
     /// Hosts may delete the stored sums of the steps up to this one.

@@ -132,13 +132,17 @@ pub enum StoredSumsMode {
     /// is not the default, because a blackout then costs all steps since the checkpoint. Choose it for
     /// disks that are slow or would wear out. See `journal/sums-behind-the-commit.md`.
     Off,
-    /// A step's sum is synced before the next step commits, so a blackout may redo one step.
+    /// A step commits once one copy of its sum is synced, so a blackout that loses no disk redoes none.
     #[default]
     Auto,
-    /// A step commits once its sum is synced, so a blackout redoes none. It is not the default, because
-    /// each step waits for a sync and a copy over the network. Choose it if no committed step may ever
-    /// be redone. See `journal/sums-behind-the-commit.md`.
+    /// A commit waits for the other copies too, so the last step also survives the loss of disks. It is
+    /// not the default, because each step waits for a copy over the network. Choose it if no committed
+    /// step may ever be redone. See `journal/sums-behind-the-commit.md`.
     Sync,
+    /// A step's sum is synced during the next step, which saves a sync in each. It is not the default,
+    /// because a blackout may then redo the last step, and any since the disks began to fail. Choose it
+    /// if nothing outside the run relies on a commit. See `journal/bugs/9c8-K1-a-power-cut-gives-up-a-committed-step.md`.
+    Trailing,
 }
 
 /// The run's `reduction` setting.

@@ -5,9 +5,11 @@
 //! lane write it to a file each, as does one host outside it.
 //! `docs/CHECKPOINTS.md` describes the whole mechanism.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Generation, Peer, Rank, RestoreId, Step};
+use crate::{Chunk, Generation, GroupSet, Peer, Rank, RestoreId, Slot, Step};
 
 /// Where the sum of a round comes from, and whether it is stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +23,8 @@ pub enum SumHandling {
     Load(StoredSum),
     /// The participants compute the sum, and store it before the next step commits.
     StoreBehind,
+    /// The participants compute the sum. The step commits once one copy is stored, and the others trail.
+    StoreFirstCopy,
 }
 
 impl SumHandling {
@@ -31,7 +35,46 @@ impl SumHandling {
 
     /// Whether the round's sum goes to the disks.
     pub fn is_stored(&self) -> bool {
-        matches!(self, Self::Store | Self::StoreBehind)
+        matches!(self, Self::Store | Self::StoreBehind | Self::StoreFirstCopy)
+    }
+}
+
+/// The slots whose disks have failed to store their stripes, so that no stripe depends on them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedDisks(BTreeMap<Rank, GroupSet>);
+
+impl FailedDisks {
+    /// Whether no disk has failed.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether this slot's disk has failed.
+    pub fn contains(&self, slot: Slot) -> bool {
+        self.0.get(&slot.rank).is_some_and(|it| it.contains(slot.group))
+    }
+
+    /// Whether any disk of this lane has failed.
+    pub fn has_rank(&self, rank: Rank) -> bool {
+        self.0.contains_key(&rank)
+    }
+
+    /// Whether the disks of all these groups in a lane have failed, which leaves its sum to keepers.
+    pub fn covers(&self, rank: Rank, groups: &GroupSet) -> bool {
+        self.0.get(&rank).is_some_and(|failed| groups.iter().all(|it| failed.contains(it)))
+    }
+
+    /// The slots, by rank.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.0.iter().flat_map(|(&rank, it)| it.iter().map(move |group| Slot { group, rank }))
+    }
+}
+
+impl FromIterator<Slot> for FailedDisks {
+    fn from_iter<I: IntoIterator<Item = Slot>>(slots: I) -> Self {
+        let mut lanes = BTreeMap::<_, GroupSet>::new();
+        slots.into_iter().for_each(|it| lanes.entry(it.rank).or_default().insert(it.group));
+        Self(lanes)
     }
 }
 

@@ -80,6 +80,8 @@ pub struct Shape {
     pub sync_time: Duration,
     /// How long a sound disk takes to sync a host's stripe of a sum.
     pub sum_sync_time: Duration,
+    /// How many files of sums a disk has room for, besides its checkpoints.
+    pub sum_files_max: Option<usize>,
     /// The longest that it takes to copy, move or write one chunk.
     pub chunk_time: Duration,
     /// The longest that a trainer takes to prepare or to warm up.
@@ -135,6 +137,7 @@ impl Shape {
             link_bytes_per_s: None,
             sync_time: ms(1),
             sum_sync_time: Duration::from_micros(100),
+            sum_files_max: None,
             chunk_time: ms(1),
             warm_time: ms(1),
             meeting_time: Duration::ZERO,
@@ -319,6 +322,11 @@ impl Shape {
         (self.spec.bad_coordinator_disks.unwrap_or(1) as usize).min(self.coordinators / 2)
     }
 
+    pub(crate) fn needs_disk_to_commit(&self) -> bool {
+        matches!(self.spec.stored_sums, StoredSumsMode::Auto | StoredSumsMode::Sync)
+            && self.determinism != Determinism::Always
+    }
+
     pub(crate) fn update_needs_group(&self) -> bool {
         self.needs_group == Some(NeedsGroup::ToUpdate)
     }
@@ -402,7 +410,7 @@ fn widen(spec: RunSpec, slots_max: u32) -> RunSpec {
 }
 
 fn draw_spec(rng: &mut SimRng, slots_max: u32) -> RunSpec {
-    use StoredSumsMode::{Auto, Off, Sync};
+    use StoredSumsMode::{Auto, Off, Sync, Trailing};
 
     let ranks = rng.pick(&[1, 1, 2, 2, 2, 3, 4]);
     let groups = rng.pick(&[1, 2, 2, 2, 3, 3, 3, 3, 4, 4, 5, 8]).min(slots_max / ranks);
@@ -438,7 +446,7 @@ fn draw_spec(rng: &mut SimRng, slots_max: u32) -> RunSpec {
             ..Timeouts::default()
         },
         origin: rng.chance(0.2).then(|| Origin::weights("origin", RunId(u64::MAX), Step(9))),
-        stored_sums: rng.pick(&[Off, Auto, Auto, Auto, Sync]),
+        stored_sums: rng.pick(&[Off, Auto, Auto, Trailing, Sync]),
         ..RunSpec::default()
     }
 }

@@ -8,6 +8,7 @@ mod corners;
 mod culprits;
 mod dead_paths;
 mod drains;
+mod durable_commits;
 mod global_batch;
 mod hangs;
 mod last_step;

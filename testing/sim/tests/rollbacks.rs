@@ -30,6 +30,12 @@ pub fn without_sums(mut shape: Shape) -> Shape {
     shape
 }
 
+/// Full disks then leave steps without a sum.
+fn trailing(mut shape: Shape) -> Shape {
+    shape.spec.stored_sums = StoredSumsMode::Trailing;
+    shape
+}
+
 pub fn run(world: &World) -> &RunState {
     world.run_state().unwrap()
 }
@@ -143,7 +149,7 @@ fn only_noisy_kernels_make_a_run_choose_the_backends_sum_and_it_keeps_its_choice
 
 #[test]
 fn a_replay_goes_as_far_as_sums_and_exact_kernels_take_it() {
-    let mut world = at_step(noisy(), 1, 4);
+    let mut world = at_step(trailing(noisy()), 1, 4);
     world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), SECOND * 3));
     assert!(trains(&mut world, 2, MINUTE));
     assert_eq!(run(&world).durable_step(), Step(4));
@@ -440,7 +446,7 @@ fn a_changed_script_halts_the_run_until_an_operator_orders_the_rollback() {
 
 #[test]
 fn a_fault_that_comes_back_at_one_update_is_not_rolled_back_for_ever() {
-    let mut world = at_step(noisy(), 1, 3);
+    let mut world = at_step(trailing(noisy()), 1, 3);
     for _ in 0..3 {
         world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), NEVER));
         wipe(&mut world);

@@ -27,11 +27,14 @@ struct Period {
     batches: usize,
     /// The fewest groups in a step, or 0 if the run paused.
     fewest_groups: usize,
+    /// The fewest participants. Those on trial count, since they take their batches if the quorum needs them.
+    fewest_participants: usize,
 }
 
 fn watch(world: &mut World, time: Duration) -> Period {
+    let fewest_participants = world.run_state().unwrap().participants().len();
     assert_eq!(world.run_for(time), Ok(()));
-    let mut period = Period { fewest_groups: usize::MAX, ..Period::default() };
+    let mut period = Period { fewest_groups: usize::MAX, fewest_participants, ..Period::default() };
     for change in world.take_changes() {
         match change {
             Change::Fault { .. } => period.evictions += 1,
@@ -39,8 +42,9 @@ fn watch(world: &mut World, time: Duration) -> Period {
                 period.batches += groups.len();
                 period.fewest_groups = period.fewest_groups.min(groups.len());
             }
-            Change::Participants { participants, .. } if participants.is_empty() => {
-                period.fewest_groups = 0;
+            Change::Participants { participants, .. } => {
+                period.fewest_participants = period.fewest_participants.min(participants.len());
+                period.fewest_groups = period.fewest_groups.min(participants.len());
             }
             _ => {}
         }
@@ -67,7 +71,8 @@ fn evictions_die_out_when_no_spare_is_faster() {
 fn slow_groups_do_not_use_up_the_slack_that_a_fault_needs() {
     let mut world = unequal(8, 6, 2);
     watch(&mut world, MINUTE * 5);
-    assert!(watch(&mut world, MINUTE * 5).fewest_groups > 6);
+    let calm = watch(&mut world, MINUTE * 5);
+    assert!(calm.fewest_participants > 6 && calm.fewest_groups >= 6, "{calm:?}");
     let node = holder(&world, "g7r0");
     kill(&mut world, node);
     assert!(watch(&mut world, MINUTE).fewest_groups >= 6);

@@ -1,4 +1,4 @@
-//! Staged faults between a commit and the sync of its sum, which the default mode allows.
+//! Staged faults between a commit and the sync of its sum, which `"trailing"` allows.
 
 use std::time::Duration;
 
@@ -11,7 +11,9 @@ const SECOND: Duration = Duration::from_secs(1);
 /// Steps of one second, kernels that never give the same bits twice, and a sync of half a second.
 fn shape(groups: u32, ranks: u32) -> Shape {
     let (determinism, sum_sync_time) = (Determinism::Never, SECOND / 2);
-    Shape { determinism, sum_sync_time, spares_per_domain: 0, ..Shape::plain(groups, ranks) }
+    let mut plain = Shape::plain(groups, ranks);
+    plain.spec.stored_sums = StoredSumsMode::Trailing;
+    Shape { determinism, sum_sync_time, spares_per_domain: 0, ..plain }
 }
 
 fn trained(shape: Shape, steps: u64) -> World {
@@ -51,9 +53,9 @@ fn durable(world: &World) -> Step {
 }
 
 #[test]
-fn only_sync_makes_a_step_wait_for_its_sum() {
-    let [off, auto, sync] =
-        [StoredSumsMode::Off, StoredSumsMode::Auto, StoredSumsMode::Sync].map(|mode| {
+fn no_step_waits_for_a_sum_that_trails() {
+    let [off, trailing, sync] =
+        [StoredSumsMode::Off, StoredSumsMode::Trailing, StoredSumsMode::Sync].map(|mode| {
             let mut shape = Shape { sum_sync_time: SECOND * 2 / 5, ..shape(4, 2) };
             shape.spec.stored_sums = mode;
             let mut world = trained(shape, 3);
@@ -61,7 +63,7 @@ fn only_sync_makes_a_step_wait_for_its_sum() {
             assert_eq!(world.warnings(), [""; 0]);
             steps
         });
-    assert!(auto == off && sync * 4 < off * 3, "{off} {auto} {sync}");
+    assert!(trailing == off && sync * 4 < off * 3, "{off} {trailing} {sync}");
 }
 
 #[test]

@@ -118,6 +118,7 @@ impl World {
         self.checker.latest_proposer = proposal.map(|it| it.by);
         let decided_at = proposal.map_or(Time::ZERO, |it| it.at);
         self.checker.orders.close_lost_before(decided_at);
+        self.note_lack_of_disk(by);
         match *change {
             Change::Committed { step, .. } | Change::Replayed { step } => {
                 self.check_ancestor(step);

@@ -1,9 +1,13 @@
 //! Checks that the sums which a replay may need are stored, synced in time, and kept.
 
-use spareline_coordinator_core::run_state::RunState;
-use spareline_protocol::{LogId, Step, StoredSum, StoredSumsMode, SumFile, Timeouts, Vote};
+use std::rc::Rc;
 
-use crate::{record::verdict::Rule, state::node::Node, time::Time, world::World};
+use spareline_coordinator_core::run_state::RunState;
+use spareline_protocol::{Chunk, LogId, Step, StoredSum, StoredSumsMode, SumFile, Timeouts, Vote};
+
+use crate::{
+    record::verdict::Rule, shape::Determinism, state::node::Node, time::Time, world::World,
+};
 
 impl World {
     /// The status warns of every step without a stored sum, so the operator is told of all others.
@@ -16,6 +20,13 @@ impl World {
         let new = listed.filter(|(step, sum)| self.checker.sums.get(step) != Some(sum));
         for (step, sum) in Vec::from_iter(new.map(|(step, sum)| (step, sum.clone()))) {
             self.checker.sums.insert(step, sum);
+        }
+    }
+
+    pub(super) fn note_lack_of_disk(&mut self, by: Node) {
+        if self.run_state_of(by).is_some_and(|it| it.stored_sums().lacks_disk()) {
+            let ledger = Rc::make_mut(&mut self.checker.ledger);
+            ledger.release_saved_sums(|step| self.checker.replay.resumes_at(step));
         }
     }
 
@@ -65,12 +76,42 @@ impl World {
     /// Each mode's promise of what is durable once this step has committed.
     pub(super) fn check_sums_at_commit(&mut self, by: Node, step: Step) {
         let durable = match self.shape.spec.stored_sums {
-            StoredSumsMode::Sync => step,
-            StoredSumsMode::Auto => step.previous(),
+            StoredSumsMode::Auto | StoredSumsMode::Sync => {
+                self.check_commit_survives_power_cut(by, step);
+                step
+            }
+            StoredSumsMode::Trailing => step.previous(),
             StoredSumsMode::Off if self.checker.synced_sums.is_empty() => return,
             StoredSumsMode::Off => return self.breach_promise("a sum is stored needlessly".into()),
         };
         self.check_sum_was_awaited(by, durable, "a step commits");
+    }
+
+    /// A step that cannot be computed again commits only once each stripe of its sum has been synced,
+    /// whatever the faults. This goes by what the disks have done, and not by what the log lists.
+    fn check_commit_survives_power_cut(&mut self, by: Node, step: Step) {
+        let Some(run_state) = self.run_state_of(by) else { return };
+        let records = run_state.records_since((self.checker.restore, step.previous()));
+        let Some(record) =
+            records.first().filter(|it| (it.restore, it.step) == (self.checker.restore, step))
+        else {
+            return;
+        };
+        let is_synced = |rank| {
+            let file = |index, of| SumFile {
+                step,
+                generation: record.generation,
+                rank,
+                stripe: Chunk { index, of },
+            };
+            let has_all = |of| (0..of).all(|it| self.checker.synced_sums.contains(&file(it, of)));
+            (1..=record.participants.len() as u32).any(has_all)
+        };
+        if !self.shape.determinism.is_exact(step) && !self.shape.spec.ranks().all(is_synced) {
+            self.breach_promise(format!(
+                "step {step} commits, though no disk has a part of its sum"
+            ));
+        }
     }
 
     /// A script that has applied this step has been told that it may evaluate.
@@ -86,7 +127,10 @@ impl World {
     pub(super) fn check_sum_was_awaited(&mut self, by: Node, step: Step, what: &str) {
         let Some(run_state) = self.run_state_of(by) else { return };
         let is_awaited = |&(file, since): &(SumFile, Time)| {
+            // A step that can be computed again waits only once, and not for the disks that take over.
+            let has_taken_over = run_state.stored_sums().failed_disks().has_rank(file.rank);
             file.step == step
+                && !(has_taken_over && self.shape.determinism == Determinism::Always)
                 && !self.checker.synced_sums.contains(&file)
                 && run_state.recent_record(step, file.generation).is_some()
                 && self.now < since + Timeouts::FIRST_COPY_WAIT.mul_f64(0.98)

@@ -122,6 +122,12 @@ impl Ledger {
         self.sums_released = self.sums_released.max(resumes_at(second_newest));
     }
 
+    /// A run that finds no disk for its next sum may free those that its newest checkpoint covers.
+    pub fn release_saved_sums(&mut self, resumes_at: impl Fn(Step) -> Step) {
+        let newest = self.ancestors().next().map_or(Step(0), |it| it.step);
+        self.sums_released = self.sums_released.max(resumes_at(newest));
+    }
+
     /// A checkpoint is complete. It takes the place of an earlier one of its step.
     pub fn confirm(&mut self, spec: &RunSpec, mut new: Confirmed, may_be_pinned: bool) {
         let interval = |step: Step| step.0.checked_div(spec.pin_checkpoint_every_steps);

@@ -87,6 +87,11 @@ impl World {
         }
     }
 
+    /// The host's present process gets nothing done on its sums for this long.
+    pub fn hang_sum_disk(&mut self, node: Node, lasting: Duration) {
+        self.hosts[node.0].sum_disk_busy_until = self.now + lasting;
+    }
+
     /// Runs the errand once the disk has done all earlier work, and has then worked for `takes`.
     fn after_sum_disk(&mut self, node: Node, takes: Duration, background_work: BackgroundWork) {
         let takes = takes * self.slowdown(node) + Duration::from_nanos(1);
@@ -114,8 +119,11 @@ impl World {
     }
 
     fn perform_sum_task(&mut self, node: Node, task: SumDiskTask) {
-        let is_full = self.is_disk_full(node);
         let can_read = !self.has(|fault| *fault == Fault::ReadErrors(node));
+        let count = self.hosts[node.0].disk.sums.files.len();
+        let is_full = self.is_disk_full(node)
+            || matches!(task, SumDiskTask::Create { .. })
+                && self.shape.sum_files_max.is_some_and(|max| count >= max);
         let files = &mut self.hosts[node.0].disk.sums.files;
         let event = match task {
             SumDiskTask::Create { file, .. } | SumDiskTask::Finish(file) if is_full => {

@@ -70,7 +70,7 @@ pub struct Args {
     #[arg(long)]
     pub(super) roll_back: bool,
     /// Store each step's reduced gradient, so that a restore needs no deterministic kernels:
-    /// auto, sync or off [default: auto]
+    /// auto, sync, trailing or off [default: auto]
     #[arg(long, value_name = "MODE", value_parser = parse_stored_sums)]
     stored_sums: Option<StoredSumsMode>,
     /// Any other key of [run], as in --set checks.max_grad_norm=50

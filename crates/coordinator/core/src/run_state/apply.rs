@@ -154,6 +154,16 @@ impl RunState {
                     self.drop_passes(out);
                 }
             }
+            Entry::MoveStripes { generation, failed, state_to_save }
+                if generation == self.generation =>
+            {
+                self.stored_sums.set_failed_disks(failed);
+                if let Some(digests) = state_to_save.filter(|it| !self.contradicts(it)) {
+                    self.note_digests(&digests);
+                    self.make_room_for_sum();
+                }
+                self.set_participants(self.participants.clone(), true, out);
+            }
             Entry::Recompute(step) if step == self.position.next() => {
                 self.stored_sums.recompute(step);
                 self.set_participants(self.participants.clone(), true, out);
@@ -193,6 +203,7 @@ impl RunState {
             | Entry::Finish(_)
             | Entry::FinishAsked(_)
             | Entry::SkipAbandonedSteps(_)
+            | Entry::MoveStripes { .. }
             | Entry::Recompute(_)
             | Entry::Inexact(_)
             | Entry::RollBack { .. }

@@ -194,6 +194,16 @@ pub enum Entry {
     Suspend(bool),
     /// Like an operator's stop after this step, but for a job that has run out of time.
     Preempt(Step),
+    /// Redoes the exchange of the round in flight, so that other disks store its sum.
+    MoveStripes {
+        /// The generation of that round.
+        generation: Generation,
+        /// The disks to avoid from now on.
+        failed: spareline_protocol::FailedDisks,
+        /// Set if no disk is left to try: the digests of the hosts' state. A checkpoint of that state
+        /// then makes room.
+        state_to_save: Option<Vec<Digest>>,
+    },
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.

@@ -6,8 +6,8 @@
 //! again under new step numbers. So no committed step ever gets other weights.
 
 use spareline_protocol::{
-    Digest, Ending, Generation, GroupId, GroupSet, HostId, PlanEventKind, Reduction, Refusal,
-    Rewind, Step, StoredSumsMode, Summary,
+    Digest, Ending, FailedDisks, Generation, GroupId, GroupSet, HostId, PlanEventKind, Reduction,
+    Refusal, Rewind, Step, StoredSumsMode, SumHandling, Summary,
 };
 
 use super::{Change, Impasse, LoggedPasses, RunState};
@@ -74,16 +74,46 @@ impl RunState {
         unstored.map_or(self.committed(), Step::previous)
     }
 
+    /// Whether hosts may still be writing a sum that its commit does not list.
     pub(super) fn do_sums_trail(&self) -> bool {
-        self.spec.stored_sums == StoredSumsMode::Auto
+        matches!(self.spec.stored_sums, StoredSumsMode::Auto | StoredSumsMode::Trailing)
     }
 
-    /// Whether the round in flight may commit before its sum is stored.
-    pub(super) fn may_sum_trail(&self) -> bool {
+    /// Which copies of its sum the round in flight waits for. Nothing trails the run's last step.
+    pub(super) fn way_to_store(&self) -> SumHandling {
         let step = self.position.next();
-        self.do_sums_trail()
-            && step > self.committed()
-            && self.last_step().is_none_or(|last| step < last)
+        let has_next = step > self.committed() && self.last_step().is_none_or(|last| step < last);
+        match self.spec.stored_sums {
+            StoredSumsMode::Auto if has_next => SumHandling::StoreFirstCopy,
+            StoredSumsMode::Trailing if has_next => SumHandling::StoreBehind,
+            _ => SumHandling::Store,
+        }
+    }
+
+    /// Whether the round in flight is a new step, which a power cut must not undo once it has committed.
+    pub fn awaits_own_sum(&self) -> bool {
+        matches!(self.spec.stored_sums, StoredSumsMode::Auto | StoredSumsMode::Sync)
+            && self.position == self.committed()
+    }
+
+    pub(super) fn failed_disks_of_round(&self) -> FailedDisks {
+        match self.spec.stored_sums {
+            StoredSumsMode::Auto | StoredSumsMode::Sync => self.stored_sums.failed_disks().clone(),
+            StoredSumsMode::Trailing | StoredSumsMode::Off => FailedDisks::default(),
+        }
+    }
+
+    /// No disk takes the next sum, so the run gives up those that its newest checkpoint covers.
+    pub(super) fn make_room_for_sum(&mut self) {
+        let saved = self.catalog.restorable().rfind(|it| it.is_complete()).map(|it| it.step);
+        let saved = self.steps.rewinds().resumes_at(saved.unwrap_or_default());
+        self.stored_sums.note_lack_of_disk();
+        self.stored_sums.retire(saved, self.replay_start(), self.position);
+    }
+
+    /// Whether the log shows that computing a step again may give other bits.
+    pub fn is_noisy(&self) -> bool {
+        self.rollbacks.is_noisy || self.steps.rollbacks().next().is_some() || self.uses_backend()
     }
 
     /// See [`spareline_protocol::Round::sought_sum`].
@@ -101,9 +131,7 @@ impl RunState {
 
     /// Whether a restore would have to roll steps back, even if every disk were there.
     pub fn would_restore_roll_back(&self) -> bool {
-        let has_rolled_back = self.steps.rollbacks().next().is_some();
-        (self.rollbacks.is_noisy || has_rolled_back || self.uses_backend())
-            && self.durable_step() < self.committed()
+        self.is_noisy() && self.durable_step() < self.committed()
     }
 
     /// How many updates this rollback has taken back.

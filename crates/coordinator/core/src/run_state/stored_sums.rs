@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Generation, Step, StepRecord, StoredLane, StoredSum};
+use spareline_protocol::{FailedDisks, Generation, Step, StepRecord, StoredLane, StoredSum};
 
 /// The run stores no sum of a step that is further than this from its newest checkpoint. That bounds
 /// the list without giving up a sum that it has.
@@ -25,6 +25,10 @@ pub struct StoredSums {
     is_full: bool,
     #[serde(default)]
     trailing: Option<TrailingSum>,
+    #[serde(default)]
+    failed_disks: FailedDisks,
+    #[serde(default)]
+    lacks_disk: bool,
 }
 
 /// The sum of the last committed step, while hosts may be writing it and the log does not list it.
@@ -90,6 +94,24 @@ impl StoredSums {
         self.recomputed.contains(&step)
     }
 
+    /// The disks that the stripes avoid.
+    pub fn failed_disks(&self) -> &FailedDisks {
+        &self.failed_disks
+    }
+
+    /// Whether the next step cannot commit, because no disk has taken some part of its sum.
+    pub fn lacks_disk(&self) -> bool {
+        self.lacks_disk
+    }
+
+    pub(super) fn set_failed_disks(&mut self, failed: FailedDisks) {
+        self.failed_disks = failed;
+    }
+
+    pub(super) fn note_lack_of_disk(&mut self) {
+        self.lacks_disk = true;
+    }
+
     pub(super) fn has_room_for(&self, step: Step) -> bool {
         step > self.retired && !self.is_full
     }
@@ -101,6 +123,7 @@ impl StoredSums {
     /// The log's last step has been computed. `trails` says whether its sum may still be on its way.
     pub(super) fn on_computed(&mut self, record: &StepRecord, trails: bool) {
         self.trailing = (trails && self.get(record.step).is_none()).then(|| record.into());
+        self.lacks_disk = false;
     }
 
     /// `record` is that of the sum's round, if the run state still has it.
@@ -140,6 +163,6 @@ impl StoredSums {
 
     pub(super) fn on_restore(&mut self) {
         self.recomputed.clear();
-        self.is_full = false;
+        (self.is_full, self.lacks_disk) = (false, false);
     }
 }

@@ -19,7 +19,7 @@ impl ScriptWait {
         is_in_run: bool,
         out: &mut Vec<Effect>,
     ) -> Option<Request> {
-        if !is_in_run || view.spec().is_none_or(|it| it.stored_sums != StoredSumsMode::Auto) {
+        if !is_in_run || view.spec().is_none_or(|it| it.stored_sums != StoredSumsMode::Trailing) {
             out.push(Effect::SumSettled(ticket));
             return None;
         }

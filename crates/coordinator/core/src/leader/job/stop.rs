@@ -73,7 +73,9 @@ impl Stop {
             // A paused run will not reach the step that a stop is waiting for, so it stops where it
             // is.
             let is_due = review::is_in_extra_step(run_state) && review::are_passes_under_way(view);
-            let is_paused = view.is_paused() || run_state.reviews().awaits_data;
+            let is_paused = view.is_paused()
+                || run_state.reviews().awaits_data
+                || run_state.stored_sums().lacks_disk();
             return (is_paused || is_due).then_some(stop);
         }
         let vote = verification.last_vote(cx);

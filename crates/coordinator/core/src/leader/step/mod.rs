@@ -2,14 +2,14 @@
 //!
 //! 1. `on_section_vote` counts each lead's vote, and `on_vote` any single one. The last wakes the leader.
 //! 2. `propose` has the passes reviewed, and waits if a disk or a transfer is not done.
-//! 3. `tally_votes` compares the digests, and `commit` makes the entry, which also names the
-//!    participants of the next step.
+//! 3. `tally_votes` compares the digests, `commit_if_stored` sees that the sum is on the disks, and
+//!    `commit` makes the entry, which also names the participants of the next step.
 //! 4. Once the log has applied that entry, `announce` tells the hosts, and opens the next round.
 //! 5. `on_wake` does what need not delay that announcement.
 //!
 //! Every host is idle from the last vote until the announcement, so all work between them counts.
 
-use spareline_protocol::{Digest, Down, HostId, Now, Round, SectionVote, Step, Vote};
+use spareline_protocol::{Digest, Down, Generation, HostId, Now, Round, SectionVote, Step, Vote};
 
 use super::{
     action::Action,
@@ -18,7 +18,7 @@ use super::{
     hosts::{Announcement, LinkId, votes::DigestCheck},
     membership::Roster,
     recovery::Recovery,
-    storage::Storage,
+    storage::{Storage, SumVerdict},
     verification::{
         Verification, replays,
         review::{self, Need, StepResults},
@@ -41,6 +41,8 @@ pub(super) struct StepInFlight {
     asked_at: Option<Now>,
     /// The round that this leader has last announced.
     announced: Round,
+    /// The latest generation that was to end only for the sake of the disks. No exchange has failed in it.
+    redone_for_disks: Option<Generation>,
 }
 
 /// The parts that have a say in a commit.
@@ -112,7 +114,7 @@ impl StepInFlight {
             Need::CommitOr(entry) => Some(*entry),
             Need::Nothing => None,
         };
-        let entry = if cx.storage.sums.delays_commit(view) {
+        let entry = if cx.storage.delays_commit(view) {
             parts.verification.sample_beside_sync(cx, &results)?
         } else if parts.membership.delays_commit(view) {
             return None;
@@ -135,7 +137,12 @@ impl StepInFlight {
     }
 
     /// Ends a round in which every host has voted: with a commit, or with what must come first.
-    fn tally_votes(&self, cx: &mut Context, results: &StepResults, parts: Parts) -> Option<Entry> {
+    fn tally_votes(
+        &mut self,
+        cx: &mut Context,
+        results: &StepResults,
+        parts: Parts,
+    ) -> Option<Entry> {
         let run_state = cx.run_state;
         let step = run_state.position();
         Some(match cx.hosts.votes().check_digests(run_state)? {
@@ -162,10 +169,31 @@ impl StepInFlight {
             DigestCheck::Agreed(digests) => parts
                 .verification
                 .last_check(cx.view(), results, &digests, self.began)
-                .unwrap_or_else(|| self.commit(cx, digests, results, parts)),
+                .or_else(|| self.commit_if_stored(cx, digests, results, parts))?,
             DigestCheck::Outvoted(hosts) => outvote(cx.view(), hosts),
             DigestCheck::Diverged(rank) => replays::on_wrong_state(run_state, rank),
         })
+    }
+
+    /// The commit, unless a power cut would undo it.
+    fn commit_if_stored(
+        &mut self,
+        cx: &mut Context,
+        digests: Vec<Digest>,
+        results: &StepResults,
+        parts: Parts,
+    ) -> Option<Entry> {
+        let (view, run_state) = (cx.hosts.view(cx.now, cx.run_state), cx.run_state);
+        let is_noisy = run_state.is_noisy() || results.passes().iter().any(|it| it.1.may_be_noisy);
+        let Storage { disk_failures, sums, .. } = &mut *cx.storage;
+        match disk_failures.judge(view, &sums.writes, !is_noisy, &digests) {
+            SumVerdict::Commit => Some(self.commit(cx, digests, results, parts)),
+            SumVerdict::Wait => None,
+            SumVerdict::Redo(entry) => {
+                self.redone_for_disks = Some(run_state.generation());
+                Some(*entry)
+            }
+        }
     }
 
     /// The entry that commits the step, and that lets groups rejoin or leave between two steps.
@@ -217,7 +245,8 @@ impl StepInFlight {
     pub fn on_change(&mut self, cx: &mut Context, change: &Change, changes: &[Change]) {
         if let Change::Participants { participants, left, entered, .. } = change {
             let before = participants.without(entered).iter().chain(left.iter()).collect();
-            let is_review = matches!(changes[0], Change::Reviewed { .. });
+            let is_review = matches!(changes[0], Change::Reviewed { .. })
+                || self.redone_for_disks == Some(self.announced.generation);
             cx.hosts.timing.begin_round(cx.now, &before, participants, is_review);
             self.began = self.began.filter(|_| !participants.is_empty());
         }

@@ -2,6 +2,7 @@
 //! sums. Nearly every part asks about those, so they come with the context.
 
 mod by_host;
+mod failed_disks;
 mod host_lookup;
 mod stored_sums;
 mod stripes;
@@ -12,8 +13,11 @@ use std::collections::BTreeSet;
 
 use spareline_protocol::{HostId, Now, SumReport};
 
-pub(super) use self::sum_holders::keepers;
-use self::{host_lookup::HostLookup, stored_sums::SumTracker, sum_holders::SumHolders};
+use self::{
+    failed_disks::DiskFailures, host_lookup::HostLookup, stored_sums::SumTracker,
+    sum_holders::SumHolders,
+};
+pub(super) use self::{failed_disks::SumVerdict, sum_holders::keepers};
 use super::View;
 use crate::{
     checkpointing::{CheckpointAction, CheckpointManager, ClusterView},
@@ -24,6 +28,7 @@ pub(super) struct Storage {
     pub checkpoints: CheckpointManager,
     pub sums: SumTracker,
     pub sum_holders: SumHolders,
+    pub disk_failures: DiskFailures,
     /// The hosts that the open proposal dismisses. No save may count on their disks any more.
     going: BTreeSet<HostId>,
 }
@@ -34,6 +39,7 @@ impl Storage {
             checkpoints: CheckpointManager::new(now, term),
             sums: SumTracker::default(),
             sum_holders: SumHolders::default(),
+            disk_failures: DiskFailures::default(),
             going: BTreeSet::new(),
         }
     }
@@ -50,7 +56,13 @@ impl Storage {
 
     pub fn on_sums(&mut self, view: View, host: HostId, report: SumReport) {
         self.sum_holders.on_report(view, host, &report);
+        self.disk_failures.on_report(view.now, host, &report);
         self.sums.on_report(view, host, report);
+    }
+
+    /// Whether the round in flight waits for a disk, although every participant has voted.
+    pub fn delays_commit(&self, view: View) -> bool {
+        self.sums.delays_commit(view) || self.disk_failures.delays_commit(view, &self.sums.writes)
     }
 
     /// Begins a save if one is due after the step that has just been announced.
@@ -66,6 +78,9 @@ impl Storage {
         self.sums.writes.observe(view);
         if let Some(step) = self.sum_holders.step_to_save(view) {
             self.checkpoints.request_save_from(step);
+        }
+        if view.run_state.stored_sums().lacks_disk() {
+            self.checkpoints.request_save_from(view.run_state.position());
         }
         self.with_cluster(view, |it, cluster| it.poll(view.now, cluster))
     }
@@ -88,7 +103,15 @@ impl Storage {
     }
 
     pub fn warnings(&self, view: View) -> impl Iterator<Item = String> {
-        self.sums.warnings(view).into_iter().chain(self.sum_holders.warning(view.run_state))
+        let run_state = view.run_state;
+        let stuck = (run_state.stored_sums().lacks_disk() && !view.is_paused()).then(|| {
+            format!(
+                "step {} cannot commit until a disk takes its gradient sum; free space on the \
+                 hosts' disks, or add a spare",
+                run_state.position().next()
+            )
+        });
+        stuck.into_iter().chain(self.sums.warnings(view)).chain(self.sum_holders.warning(run_state))
     }
 
     pub fn with_cluster<T>(
@@ -113,7 +136,7 @@ impl Storage {
             record: &|| run_state.record(run_state.log_id()),
             save_early: run_state.step_to_save_early(),
             groups_max: run_state.groups_max(),
-            paused: view.is_paused(),
+            paused: view.is_paused() || run_state.stored_sums().lacks_disk(),
             // If every live host has had a SIGTERM, this may be the last save although no stop follows.
             stopping: run_state.phase() == Phase::Stopping
                 || run_state.is_suspended() && run_state.is_held()

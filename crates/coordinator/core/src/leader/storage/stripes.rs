@@ -21,7 +21,7 @@ pub(super) struct Stripes {
     singles: usize,
     /// Two hosts have cut a lane's sum differently, or written different bytes for one stripe, so neither
     /// can be trusted.
-    has_conflict: bool,
+    pub has_conflict: bool,
 }
 
 impl Stripes {

@@ -12,7 +12,10 @@ use spareline_protocol::{
     HostId, Now, Peer, Rank, Slot, Step, StoredSum, SumFile, SumReport, SumSpan,
 };
 
-use super::by_host::ByHost;
+use super::{
+    by_host::ByHost,
+    failed_disks::{DiskFailures, FAILURE_LASTS_AFTER},
+};
 use crate::{
     leader::{Presence, View},
     run_state::RunState,
@@ -180,10 +183,12 @@ impl SumHolders {
     }
 }
 
-/// The participants of each lane that is on one machine, with the host that should keep a copy of their
-/// stripes. That host is on another machine, and has another rank if possible.
-pub(crate) fn keepers(view: View) -> BTreeMap<HostId, Option<HostId>> {
-    let (assignments, participants) = (view.run_state.assignments(), view.run_state.participants());
+/// The participants of each lane that cannot keep its sum apart by itself, with the host that should keep
+/// a copy of their stripes. Such a lane is on one machine, or in one of several domains, or all of its
+/// disks have failed. The keeper is as far away as the cluster allows, and has another rank if possible.
+pub(crate) fn keepers(view: View, failures: &DiskFailures) -> BTreeMap<HostId, Option<HostId>> {
+    let run_state = view.run_state;
+    let (assignments, participants) = (run_state.assignments(), run_state.participants());
     let place = |host| (assignments.host(host).domain, assignments.host(host).machine);
     let rank_of = |host| assignments.host(host).role.target_slot().map(|slot| slot.rank);
     let able = LazyCell::new(|| {
@@ -192,22 +197,49 @@ pub(crate) fn keepers(view: View) -> BTreeMap<HostId, Option<HostId>> {
         able.sort_by_key(|&host| (place(host), host));
         able
     });
-    // Going half way round spreads the copies evenly, and usually reaches another domain.
-    let keeper = |host| {
-        // With one machine, each search would visit every host in vain.
-        [able.first()?, able.last()?].into_iter().find(|&&it| place(it) != place(host))?;
-        let at = able.partition_point(|&it| (place(it), it) < (place(host), host));
-        let in_turn = (0..able.len()).map(|nth| able[(at + able.len() / 2 + nth) % able.len()]);
-        let mut apart = in_turn.filter(|&it| place(it) != place(host));
-        apart.clone().find(|&it| rank_of(it) != rank_of(host)).or_else(|| apart.next())
-    };
-    let mut keepers = BTreeMap::new();
-    for rank in view.run_state.spec().ranks() {
+    // A keeper whose disk hangs reports nothing, nor does one that has space again. So while no disk
+    // takes a sum, each retry goes to the next host.
+    let is_trying_all = run_state.stored_sums().lacks_disk();
+    let turn = if is_trying_all { run_state.generation().0 as usize } else { 0 };
+    let (mut keepers, mut best_by_domain) = (BTreeMap::new(), BTreeMap::new());
+    for rank in run_state.spec().ranks() {
         let lane = participants.iter().filter_map(|group| assignments.holder(Slot { group, rank }));
-        let first = lane.clone().next().map(place);
-        if lane.clone().all(|host| Some(place(host)) == first) {
-            keepers.extend(lane.map(|host| (host, keeper(host))));
+        let Some(first) = lane.clone().next().map(place) else { continue };
+        let has_failed = run_state.stored_sums().failed_disks().covers(rank, participants);
+        let has_other_domain =
+            || [able.first(), able.last()].into_iter().flatten().any(|&it| place(it).0 != first.0);
+        let needs_keeper = has_failed
+            || lane.clone().all(|host| place(host) == first)
+            || lane.clone().all(|host| place(host).0 == first.0) && has_other_domain();
+        if !needs_keeper {
+            continue;
         }
+        let best: &Vec<_> = best_by_domain.entry((first.0, has_failed)).or_insert_with(|| {
+            let patience = if has_failed { Duration::ZERO } else { FAILURE_LASTS_AFTER };
+            let drawbacks =
+                |it| (failures.has_failed_for(view.now, it, patience), place(it).0 == first.0);
+            let least = able.iter().copied().map(drawbacks).min();
+            able.iter()
+                .copied()
+                .filter(|&it| is_trying_all || Some(drawbacks(it)) == least)
+                .collect()
+        });
+        let fits = |&it: &HostId| has_failed || place(it) != first;
+        // The lists are sorted by place, so their ends show whether a search would be in vain.
+        let has_fit =
+            |hosts: &&Vec<_>| [hosts.first(), hosts.last()].into_iter().flatten().any(fits);
+        let pool = [best, &*able].into_iter().find(has_fit);
+        // Going half way round spreads the copies evenly.
+        let keeper = |host| {
+            let at = able.partition_point(|&it| (place(it), it) < (place(host), host));
+            let (pool, start) = (pool?, at + able.len() / 2 + turn);
+            let mut in_turn =
+                (0..pool.len()).map(|nth| pool[(start + nth) % pool.len()]).filter(fits);
+            let of_other_rank = in_turn.clone().find(|&it| rank_of(it) != Some(rank));
+            let is_outside = |&it: &_| rank_of(it) != Some(rank) || !view.participates(it);
+            of_other_rank.filter(|_| !is_trying_all).or_else(|| in_turn.find(is_outside))
+        };
+        keepers.extend(lane.map(|host| (host, keeper(host))));
     }
     keepers
 }

@@ -3,6 +3,7 @@
 //! A commit waits for its own step's sum, or, if that trails, for the sum of the step before. So do a
 //! script that is about to evaluate, and the end of the run. Each waits `sum_write_s` for two copies of
 //! every stripe, and [`Timeouts::FIRST_COPY_WAIT`] more for a disk that is still writing the only one.
+//! By default it is the next commit that waits for the second copy. `failed_disks` goes on from there.
 
 use std::collections::BTreeMap;
 
@@ -29,7 +30,7 @@ struct LateFile {
 
 #[derive(Debug, Default)]
 pub(crate) struct SumWrites {
-    /// The rounds whose sums the log does not list yet.
+    /// The rounds whose sums the log does not list yet, and that of the last step.
     written: BTreeMap<RoundId, Stripes>,
     writing: BTreeMap<(HostId, Step), LateFile>,
     /// The sum that trails, and when this leader first saw it do so.
@@ -53,7 +54,9 @@ impl SumWrites {
                 }
                 let is_stripe =
                     file.stripe.index < file.stripe.of && file.stripe.of <= run_state.groups_max();
-                if !is_stripe || !is_unlogged(run_state, round_of(file)) {
+                let is_followed = self.written.contains_key(&round_of(file))
+                    || is_unlogged(run_state, round_of(file));
+                if !is_stripe || !is_followed {
                     return;
                 }
                 let stripes = self
@@ -61,7 +64,9 @@ impl SumWrites {
                     .entry(round_of(file))
                     .or_insert_with(|| Stripes::new(run_state.spec().hosts_per_group));
                 // After a restore, slots say nothing of who wrote what, and a lane may be gone.
+                let failed = run_state.stored_sums().failed_disks();
                 let is_of_lane = run_state.sought_sum() == Some(round_of(file))
+                    || failed.covers(file.rank, run_state.participants())
                     || run_state
                         .assignments()
                         .host(host)
@@ -78,8 +83,13 @@ impl SumWrites {
                     !it.has_progressed
                         && run_state.recent_record(it.file.step, it.file.generation).is_some()
                 });
+                // The step has had its wait for the disks that this one replaces, and can do without a sum.
+                let is_out_of_time = !run_state.is_noisy()
+                    && run_state.stored_sums().failed_disks().has_rank(file.rank)
+                    && !view.budget().affords(Timeouts::FIRST_COPY_WAIT);
                 let awaited_until = match (hung, self.writing.get(&(host, file.step))) {
                     (Some(it), _) => it.awaited_until,
+                    _ if is_out_of_time => view.now + view.timeouts().sum_write,
                     // The disk has only now got to this file, which gets as long as any other.
                     (_, Some(it)) if it.file == file => {
                         view.now + view.timeouts().sum_write + Timeouts::FIRST_COPY_WAIT
@@ -138,11 +148,39 @@ impl SumWrites {
         self.awaited_writer(view, view.run_state.stored_sums().trailing()?.round(), at)
     }
 
+    /// A host that still owes the last step's second copy. It would otherwise fall behind, and be skipped.
+    fn awaited_for_second_copy(&self, view: View, at: Now) -> Option<HostId> {
+        let is_early = at < view.timing().step_began_at + view.timeouts().sum_write;
+        self.writing.iter().take_while(|_| is_early).find_map(|(&(host, step), late)| {
+            let copies = self.written.get(&round_of(late.file))?.get(late.file)?;
+            (step == view.run_state.position() && !copies.has_second && view.is_alive(host))
+                .then_some(host)
+        })
+    }
+
+    /// Whether every stripe of the round in flight is on a disk.
+    pub fn is_stored(&self, run_state: &RunState) -> bool {
+        self.written.get(&in_flight(run_state)).is_some_and(Stripes::is_whole)
+    }
+
+    /// Whether two hosts have stored different sums for the round in flight.
+    pub fn has_conflict(&self, run_state: &RunState) -> bool {
+        self.written.get(&in_flight(run_state)).is_some_and(|it| it.has_conflict)
+    }
+
+    /// Whether a disk is still at work on an overdue file of the round in flight.
+    pub fn is_being_written(&self, run_state: &RunState) -> bool {
+        self.writing.values().any(|it| round_of(it.file) == in_flight(run_state))
+    }
+
     /// A disk that the commit would still wait for at that time.
     pub fn awaited_disk(&self, view: View, at: Now) -> Option<HostId> {
         let round = in_flight(view.run_state);
         match view.run_state.sum_handling() {
             SumHandling::StoreBehind => self.awaited_for_trailing(view, at),
+            SumHandling::StoreFirstCopy => {
+                self.awaited_writer(view, round, at).or(self.awaited_for_second_copy(view, at))
+            }
             SumHandling::Store if view.run_state.sought_sum().is_none() => {
                 self.awaited_for_trailing(view, at).or(self.awaited_writer(view, round, at))
             }
@@ -173,8 +211,10 @@ impl SumWrites {
 
     /// The sums of the steps up to `until` that are wholly written, and that the log does not list.
     pub fn unlogged(&mut self, run_state: &RunState, until: Step) -> Vec<WrittenSum> {
-        self.written.retain(|&round, _| is_unlogged(run_state, round));
-        let whole = self.written.iter().filter(|((step, _), _)| *step <= until).filter_map(
+        self.written
+            .retain(|&round, _| round.0 == run_state.position() || is_unlogged(run_state, round));
+        let is_due = |round: RoundId| round.0 <= until && is_unlogged(run_state, round);
+        let whole = self.written.iter().filter(|it| is_due(*it.0)).filter_map(
             |(&(step, generation), stripes)| {
                 let lanes = stripes.lanes()?;
                 Some(WrittenSum { step, generation, lanes })

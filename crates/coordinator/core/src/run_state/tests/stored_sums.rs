@@ -107,5 +107,5 @@ fn a_run_that_goes_on_without_a_checkpoint_keeps_its_sums_and_stores_no_more() {
 
     save(&mut run_state);
     step(&mut run_state, 0);
-    assert_eq!(run_state.sum_handling(), SumHandling::StoreBehind);
+    assert_eq!(run_state.sum_handling(), SumHandling::StoreFirstCopy);
 }

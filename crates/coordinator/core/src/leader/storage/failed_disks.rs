@@ -1,0 +1,156 @@
+//! What becomes of a round that has every vote, but a stripe of whose sum no disk has taken.
+//!
+//! A host with a GPU has only its own stripe in host memory, so no other can write it afterwards. The
+//! exchange is redone instead, and the new round gives the stripes to the disks that have not failed.
+//! If that does not help, a step that can be computed again exactly commits. Any other is retried until
+//! it is stored, and a checkpoint meanwhile frees the older sums.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use spareline_protocol::{
+    Digest, FailedDisks, Generation, HostId, Now, Slot, Step, SumFile, SumReport,
+};
+
+use super::sum_writes::SumWrites;
+use crate::{leader::View, run_state::Entry};
+
+const RETRY_GAP_MIN: Duration = Duration::from_secs(1);
+const RETRY_GAP_MAX: Duration = Duration::from_secs(8);
+/// A retry aborts the files that are being written, so a disk that is only slow needs longer gaps.
+const RETRY_GAP_MAX_WHILE_WRITING: Duration = Duration::from_secs(300);
+/// While commits go on, a disk loses its stripe only once it has failed for this long.
+pub(super) const FAILURE_LASTS_AFTER: Duration = Duration::from_secs(10);
+/// While commits go on, stripes move at most this often, since each move redoes an exchange.
+const MOVE_GAP: Duration = Duration::from_secs(60);
+
+/// What a round that could commit does about its sum.
+pub(crate) enum SumVerdict {
+    Commit,
+    Wait,
+    Redo(Box<Entry>),
+}
+
+/// A step whose sum a round has failed to store.
+#[derive(Clone, Copy, Debug)]
+struct Unstored {
+    step: Step,
+    since: Now,
+    /// The latest such round, and when it is redone.
+    generation: Generation,
+    retry_at: Now,
+}
+
+/// A disk that has refused its latest file, or is late with it.
+#[derive(Clone, Copy, Debug)]
+struct Failure {
+    step: Step,
+    is_refusal: bool,
+    since: Now,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct DiskFailures {
+    failing: BTreeMap<HostId, Failure>,
+    unstored: Option<Unstored>,
+    next_move_at: Now,
+}
+
+impl DiskFailures {
+    pub fn on_report(&mut self, now: Now, host: HostId, report: &SumReport) {
+        match *report {
+            SumReport::NotWritten(step, _) | SumReport::Writing(SumFile { step, .. }) => {
+                let since = self.failing.get(&host).map_or(now, |it| it.since);
+                let is_refusal = matches!(report, SumReport::NotWritten(..));
+                self.failing.insert(host, Failure { step, is_refusal, since });
+            }
+            SumReport::Written { file, .. }
+                if self.failing.get(&host).is_some_and(|it| it.step <= file.step) =>
+            {
+                self.failing.remove(&host);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn has_failed_for(&self, now: Now, host: HostId, time: Duration) -> bool {
+        self.failing.get(&host).is_some_and(|it| now >= it.since + time)
+    }
+
+    /// Whether the round in flight waits for its retry, or for a disk to make that needless.
+    pub fn delays_commit(&self, view: View, writes: &SumWrites) -> bool {
+        let round = (view.run_state.position().next(), view.run_state.generation());
+        self.unstored.is_some_and(|it| (it.step, it.generation) == round && view.now < it.retry_at)
+            && !writes.is_stored(view.run_state)
+    }
+
+    /// Call this once no disk is waited for. `digests` are those of the state before the step.
+    pub fn judge(
+        &mut self,
+        view: View,
+        writes: &SumWrites,
+        is_repeatable: bool,
+        digests: &[Digest],
+    ) -> SumVerdict {
+        let View { now, run_state, .. } = view;
+        if !run_state.awaits_own_sum() {
+            return SumVerdict::Commit;
+        }
+        let (step, generation) = (run_state.position().next(), run_state.generation());
+        let logged = run_state.stored_sums().failed_disks();
+        let redo = |failed, state_to_save| {
+            SumVerdict::Redo(Box::new(Entry::MoveStripes { generation, failed, state_to_save }))
+        };
+        if writes.is_stored(run_state) {
+            if now < self.next_move_at || self.failing.is_empty() && logged.is_empty() {
+                return SumVerdict::Commit;
+            }
+            let failed = self.failed_disks(view, |slot, it| {
+                it.is_refusal && (logged.contains(slot) || now >= it.since + FAILURE_LASTS_AFTER)
+            });
+            if failed == *logged || run_state.transfer().is_some() || !view.is_on_time() {
+                return SumVerdict::Commit;
+            }
+            self.next_move_at = now + MOVE_GAP;
+            return redo(failed, None);
+        }
+
+        self.next_move_at = now + MOVE_GAP;
+        let failed = self.failed_disks(view, |_, _| true);
+        // A step that may commit without its sum does not queue it again on the same slow disks.
+        let is_worth_it = |rank| {
+            !is_repeatable
+                || view.budget().affords_passes(Duration::ZERO)
+                    && !(failed.covers(rank, run_state.participants())
+                        && writes.is_being_written(run_state))
+        };
+        if failed.slots().any(|it| !logged.contains(it) && is_worth_it(it.rank)) {
+            return redo(failed, None);
+        }
+        let earlier = self.unstored.filter(|it| it.step == step);
+        // No disk helps if hosts keep getting different sums. The next vote shows which is at fault.
+        if is_repeatable || writes.has_conflict(run_state) && run_state.stored_sums().lacks_disk() {
+            return SumVerdict::Commit;
+        }
+        if earlier.is_some_and(|it| it.generation == generation) {
+            return redo(failed, Some(digests.to_vec()));
+        }
+        let since = earlier.map_or(now, |it| it.since);
+        let gap_max = match writes.is_being_written(run_state) {
+            true => RETRY_GAP_MAX_WHILE_WRITING,
+            false => RETRY_GAP_MAX,
+        };
+        let retry_at = now + now.saturating_sub(since).clamp(RETRY_GAP_MIN, gap_max);
+        self.unstored = Some(Unstored { step, since, generation, retry_at });
+        SumVerdict::Wait
+    }
+
+    /// The participants whose disks have a failure that `counts`.
+    fn failed_disks(&self, view: View, counts: impl Fn(Slot, Failure) -> bool) -> FailedDisks {
+        let working = self.failing.iter().filter(|&(&host, _)| view.participates(host));
+        let slots = working.filter_map(|(&host, &failure)| {
+            let slot = view.run_state.assignments().host(host).slot()?;
+            counts(slot, failure).then_some(slot)
+        });
+        slots.collect()
+    }
+}

@@ -1,0 +1,136 @@
+//! What a commit and the durable step promise by default, with kernels that never repeat a gradient.
+
+use std::time::Duration;
+
+use spareline_protocol::{Command, Ending, Step};
+use spareline_sim::{Determinism, Disk, Fault, Node, Shape, World};
+
+use crate::staging::{FOR_GOOD, at_step, holder};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn shape(groups: u32, ranks: u32) -> Shape {
+    Shape { determinism: Determinism::Never, spares_per_domain: 0, ..Shape::plain(groups, ranks) }
+}
+
+/// Returns at the moment of the last commit.
+#[track_caller]
+fn train(world: &mut World, steps: u64, limit_s: u32) {
+    let until = Step(world.committed().0 + steps);
+    assert_eq!(world.run_until(SECOND * limit_s, |it| it.committed() >= until), Ok(true));
+}
+
+#[track_caller]
+fn assert_power_cut_redoes_nothing(world: &mut World) {
+    for node in world.host_nodes().chain(world.coordinator_nodes()) {
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, SECOND);
+    }
+    world.heal();
+    train(world, 2, 200);
+    assert_eq!((world.counts().restores, world.counts().rollbacks), (1, 0));
+}
+
+/// The hosts of rank 0 that store its sums, with four groups.
+fn writers(world: &World) -> [Node; 2] {
+    ["g1r0", "g2r0"].map(|slot| holder(world, slot))
+}
+
+#[test]
+fn a_power_cut_at_any_moment_gives_up_no_committed_step() {
+    for (groups, ranks, own_exchange) in [(1, 1, false), (1, 2, true), (4, 2, false)] {
+        for delay_ms in (0..3000).step_by(400) {
+            let shape = Shape { own_exchange, sum_sync_time: SECOND * 2, ..shape(groups, ranks) };
+            let mut world = at_step(shape, 1, 3);
+            assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+            assert_power_cut_redoes_nothing(&mut world);
+        }
+    }
+}
+
+#[test]
+fn other_disks_take_a_stripe_whose_writers_are_full_or_hang_or_die() {
+    let die = |node| Fault::Crash { node, disk: Disk::Kept, loses_power: true };
+    let fill: fn(Node) -> Fault = Fault::DiskFull;
+    for fault in [Some(fill), Some(die), None] {
+        let mut world = at_step(Shape { sum_sync_time: SECOND / 2, ..shape(4, 2) }, 1, 3);
+        for node in writers(&world) {
+            match fault {
+                Some(fault) => world.inflict(fault(node), FOR_GOOD),
+                None => world.hang_sum_disk(node, FOR_GOOD),
+            }
+        }
+        train(&mut world, 1, 30);
+        train(&mut world, 5, 15);
+        assert_power_cut_redoes_nothing(&mut world);
+    }
+}
+
+#[test]
+fn a_host_outside_the_lane_takes_the_sum_if_all_disks_of_the_lane_are_full() {
+    for (groups, ranks) in [(1, 1), (2, 1), (2, 2)] {
+        let mut world = at_step(Shape { spares_per_domain: 1, ..shape(groups, ranks) }, 1, 3);
+        let slots = world.run_state().unwrap().spec().slots();
+        let working = Vec::from_iter(slots.filter_map(|it| world.holder(it)));
+        working.into_iter().for_each(|node| world.inflict(Fault::DiskFull(node), FOR_GOOD));
+        train(&mut world, 5, 30);
+        assert_power_cut_redoes_nothing(&mut world);
+    }
+}
+
+#[test]
+fn without_any_disk_only_exact_kernels_train_on_and_others_resume_unattended() {
+    for determinism in [Determinism::Always, Determinism::Never] {
+        let mut world = at_step(Shape { determinism, ..shape(4, 2) }, 1, 3);
+        world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), SECOND * 100));
+        assert_eq!(world.run_for(SECOND * 99), Ok(()));
+        let is_warned = world.warnings().iter().any(|it| it.contains("cannot commit until a disk"));
+        match determinism {
+            Determinism::Never => assert!(is_warned && world.committed() == Step(3)),
+            _ => assert!(!is_warned && world.committed() > Step(90)),
+        }
+        train(&mut world, 3, 30);
+        train(&mut world, 70, 90);
+        let run_state = world.run_state().unwrap();
+        assert!(run_state.stored_sums().failed_disks().is_empty());
+        assert_eq!(run_state.participants().len(), 4);
+        assert_power_cut_redoes_nothing(&mut world);
+    }
+}
+
+#[test]
+fn a_disk_that_is_slower_than_every_wait_still_gets_its_sum_written() {
+    let mut world = at_step(Shape { sum_sync_time: SECOND * 40, ..shape(1, 1) }, 1, 2);
+    assert_eq!(world.run_state().unwrap().durable_step(), Step(2));
+    train(&mut world, 1, 600);
+}
+
+#[test]
+fn a_run_whose_sums_fill_the_disks_saves_and_frees_them() {
+    let mut shape = Shape { sum_files_max: Some(5), ..shape(2, 1) };
+    shape.spec.checkpoint_every_steps = 1000;
+    let mut world = at_step(shape, 1, 1);
+    (0..17).for_each(|_| train(&mut world, 1, 30));
+    assert_power_cut_redoes_nothing(&mut world);
+}
+
+#[test]
+fn a_stop_does_not_wait_for_a_step_that_no_disk_takes() {
+    let mut world = at_step(shape(2, 1), 1, 3);
+    world.host_nodes().for_each(|node| world.hang_sum_disk(node, FOR_GOOD));
+    assert_eq!(world.run_for(SECOND * 60), Ok(()));
+    world.command(Command::Stop);
+    let stopped = Some(&Ending::Stopped(Step(3)));
+    let has_stopped = |it: &World| it.run_state().is_some_and(|it| it.ending() == stopped);
+    assert_eq!(world.run_until(SECOND * 30, has_stopped), Ok(true));
+}
+
+#[test]
+fn the_slower_disk_of_a_stripe_does_not_set_the_pace() {
+    let mut shape = Shape { compute_time: SECOND / 100, sum_sync_time: SECOND / 20, ..shape(4, 2) };
+    shape.spec.min_groups = 4;
+    let mut world = at_step(shape, 1, 3);
+    // Its pass then takes 160 ms, and its sync 900.
+    world.inflict(Fault::Slow(writers(&world)[0], 16), FOR_GOOD);
+    train(&mut world, 250, 60);
+    assert_power_cut_redoes_nothing(&mut world);
+}
