@@ -200,6 +200,7 @@ impl Shape {
             has_collectives: rng.chance(0.35),
             needs_group: None,
             meeting_time: rng.between(ms(100), secs(3)) * u32::from(rng.chance(0.1)),
+            sum_files_max: None,
             sum_sync_time: match rng.within(1..=10) {
                 1 => rng.between(compute_time / 10, compute_time * 2),
                 _ => rng.between(Duration::from_micros(100), ms(15)),

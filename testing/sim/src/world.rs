@@ -195,6 +195,15 @@ impl World {
         self.leader().and_then(of).unwrap_or_default()
     }
 
+    /// The step that the leader's status calls durable.
+    pub fn durable_step(&self) -> Step {
+        let of = |node: Node| {
+            let machine = self.coordinators[node.0 - self.hosts.len()].machine.as_ref()?;
+            Some(machine.leader()?.durable_step(self.reading(node), machine.run_state()?))
+        };
+        self.leader().and_then(of).unwrap_or_default()
+    }
+
     /// The newest run state in a running coordinator.
     pub fn run_state(&self) -> Option<&RunState> {
         let run_states = self.running_coordinators().filter_map(|(_, machine)| machine.run_state());

@@ -107,9 +107,14 @@ fn train(world: &mut World, steps: u64) {
 /// Four groups without a store, whose kernels are not deterministic. It has pinned a checkpoint,
 /// whose step is returned, and has trained on since.
 fn pinned(spares_per_domain: u32) -> (World, Step) {
+    pinned_with(spares_per_domain, StoredSumsMode::Auto)
+}
+
+fn pinned_with(spares_per_domain: u32, stored_sums: StoredSumsMode) -> (World, Step) {
     let mut shape =
         Shape { determinism: Determinism::Never, spares_per_domain, ..Shape::plain(4, 1) };
     (shape.spec.checkpoint_every_steps, shape.spec.min_groups) = (1000, 1);
+    shape.spec.stored_sums = stored_sums;
     let mut world = World::new(shape, 1, Detail::Log);
     train(&mut world, 3);
     world.command(Command::Save);
@@ -229,7 +234,7 @@ fn a_save_follows_the_death_of_both_holders_of_a_stripe() {
 #[test]
 fn the_last_copy_of_a_shard_leaves_only_by_force_or_after_a_sigterm() {
     for is_forced in [false, true] {
-        let (mut world, step) = pinned(0);
+        let (mut world, step) = pinned_with(0, StoredSumsMode::Trailing);
         let leavers = shard_holders(&world, step);
         world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), FOR_GOOD));
         leavers.iter().for_each(|&node| world.inflict(Fault::Drain(node), Duration::ZERO));

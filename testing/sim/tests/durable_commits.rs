@@ -134,3 +134,52 @@ fn the_slower_disk_of_a_stripe_does_not_set_the_pace() {
     train(&mut world, 250, 60);
     assert_power_cut_redoes_nothing(&mut world);
 }
+
+#[track_caller]
+fn assert_loss_keeps_durable_steps(world: &mut World, lost: &[Node]) {
+    let durable = world.durable_step();
+    for node in world.host_nodes() {
+        let disk = if lost.contains(&node) { Disk::Empty } else { Disk::Kept };
+        world.inflict(Fault::Crash { node, disk, loses_power: true }, SECOND);
+    }
+    train(world, 3, 2000);
+    assert!(world.run_state().unwrap().steps().rollbacks().all(|it| it.to >= durable));
+}
+
+#[test]
+fn a_sum_that_loses_a_copy_is_not_durable_until_a_save_covers_it() {
+    let mut shape = shape(2, 1);
+    (shape.spec.checkpoint_every_steps, shape.spec.min_groups) = (1000, 1);
+    let mut world = at_step(shape, 1, 10);
+    assert!(world.durable_step() >= Step(9));
+    let [first, second] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+    world.inflict(Fault::Crash { node: first, disk: Disk::Empty, loses_power: true }, SECOND * 5);
+    train(&mut world, 2, 30);
+    assert_eq!(world.durable_step(), Step(0));
+    train(&mut world, 12, 60);
+    assert!(world.durable_step() >= Step(10));
+    assert_loss_keeps_durable_steps(&mut world, &[second]);
+}
+
+#[test]
+fn a_sum_that_a_narrow_link_keeps_on_one_machine_is_not_durable() {
+    let mut shape = Shape { spares_per_domain: 1, ballast_bytes: 1_100_000, ..shape(1, 1) };
+    shape.spec.link_mbit = 2;
+    assert_eq!(at_step(shape, 1, 5).durable_step(), Step(0));
+}
+
+#[test]
+fn a_lane_in_one_domain_keeps_a_copy_of_each_sum_in_another() {
+    let mut shape = Shape { spares_per_domain: 1, ..shape(2, 1) };
+    (shape.spec.checkpoint_every_steps, shape.spec.min_groups) = (1000, 2);
+    let mut world = at_step(shape, 1, 3);
+    let (near, far): (Vec<_>, Vec<_>) =
+        world.host_nodes().partition(|&it| world.name(it).starts_with("d0"));
+    for &node in &far {
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, SECOND * 40);
+    }
+    assert_eq!(world.run_for(SECOND * 70), Ok(()));
+    assert!(near.contains(&holder(&world, "g1r0")));
+    assert!(world.durable_step().0 + 2 >= world.committed().0);
+    assert_loss_keeps_durable_steps(&mut world, &near);
+}

@@ -1,5 +1,5 @@
 //! Staged faults around stored sums, with a trainer that never computes the same gradient twice.
-//! Each commit waits for its own sum here. `trailing_sums` has the default mode.
+//! Each commit waits for its own sum here. `durable_commits` has the default mode.
 
 use std::time::Duration;
 
@@ -22,6 +22,12 @@ fn plain(groups: u32, ranks: u32) -> Shape {
 fn shape() -> Shape {
     let shape = plain(4, 2);
     Shape { determinism: Determinism::Never, spares_per_domain: 0, ..shape }
+}
+
+/// In this mode no other disks take a stripe whose two writers are full.
+fn trailing(mut shape: Shape) -> Shape {
+    shape.spec.stored_sums = StoredSumsMode::Trailing;
+    shape
 }
 
 fn trained(shape: Shape, steps: u64) -> World {
@@ -337,7 +343,7 @@ fn the_backends_all_reduce_waits_for_late_holders() {
 
 #[test]
 fn a_save_follows_steps_without_a_stored_sum() {
-    let mut shape = shape();
+    let mut shape = trailing(shape());
     shape.spec.checkpoint_every_steps = 1000;
     let mut world = trained(shape, 3);
     for node in writers(&world) {
@@ -390,7 +396,7 @@ fn assert_warns(world: &World, expected: &[&str]) {
 fn the_status_warns_of_sums_that_were_not_written_and_of_those_whose_holders_are_gone() {
     let mut shape = shape();
     shape.spec.min_groups = 1;
-    let mut world = trained(shape.clone(), 3);
+    let mut world = trained(trailing(shape.clone()), 3);
     assert_warns(&world, &[]);
     writers(&world).into_iter().for_each(|it| world.inflict(Fault::DiskFull(it), SECOND * 3));
     train(&mut world, 2);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Now, Refusal, RunEnd};
+use spareline_protocol::{Now, Refusal, RunEnd, Step};
 
 use super::{Leader, View, faults::detector, job, recovery::failed_loads, verification::review};
 use crate::{
@@ -76,6 +76,15 @@ impl Leader {
     /// save, and the longest that it lets that save stand still.
     pub fn stop_limits(&self, now: Now, run_state: &RunState) -> Option<(Duration, Duration)> {
         job::stop_limits(self.view(now, run_state))
+    }
+
+    /// The last step that a restore reaches even after the loss of one more machine, domain or rank.
+    /// A run that has ended has no hosts to ask, and goes by its log.
+    pub fn durable_step(&self, now: Now, run_state: &RunState) -> Step {
+        match run_state.ending() {
+            Some(_) => run_state.durable_step(),
+            None => self.shared.storage.durable_step(self.view(now, run_state)),
+        }
     }
 
     /// What an operator should know about stored sums, leaving hosts and checks.

@@ -7,7 +7,7 @@ use spareline_protocol::{
 
 use super::{
     Baseline, CatalogChange, CatalogEntry, Change, Entry, Fault, FaultRecord, Membership,
-    PlacedShard, Review, Role, RunState, Site, SkipReason, SkippedBatch, VoteResult, WrittenSum,
+    PlacedShard, Review, Role, RunState, SkipReason, SkippedBatch, VoteResult, WrittenSum,
 };
 use crate::placement::Move;
 
@@ -270,16 +270,7 @@ impl RunState {
     }
 
     fn are_apart(&self, shards: &[PlacedShard]) -> bool {
-        let site = |host| {
-            let it = self.assignments.host(host);
-            Site {
-                domain: it.domain,
-                machine: it.machine,
-                rank: it.role.target_slot().map(|at| at.rank),
-                is_dismissed: it.role == Role::Dismissed,
-                is_gone: self.catalog.gone().contains(&it.peer.incarnation),
-            }
-        };
+        let site = |host| self.site(host);
         super::are_apart(shards, self.spec.hosts_per_group, self.assignments.hosts().len(), site)
     }
 

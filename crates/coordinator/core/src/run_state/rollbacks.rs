@@ -10,7 +10,7 @@ use spareline_protocol::{
     Refusal, Rewind, Step, StoredSumsMode, SumHandling, Summary,
 };
 
-use super::{Change, Impasse, LoggedPasses, RunState};
+use super::{Change, Impasse, LoggedPasses, Role, RunState, Site};
 
 /// A fault that comes back at the same update would otherwise be rolled back without end.
 const ROLLBACKS_FROM_ONE_UPDATE_MAX: usize = 3;
@@ -63,15 +63,36 @@ impl RunState {
 
     /// The steps that a replay from the newest checkpoint goes through.
     pub(super) fn steps_to_replay(&self) -> impl Iterator<Item = Step> {
+        self.steps_after(self.replay_start())
+    }
+
+    fn steps_after(&self, saved: Step) -> impl Iterator<Item = Step> {
         let after = |step: Step| self.steps.rewinds().resumes_at(step).next();
-        std::iter::successors(Some(after(self.replay_start())), move |&it| Some(after(it)))
+        std::iter::successors(Some(after(saved)), move |&it| Some(after(it)))
             .take_while(|&it| it <= self.committed())
     }
 
-    /// The last step whose very bits a restore can reach, from a checkpoint and by stored sums.
+    /// The last step that a replay from the checkpoint `saved` reaches with these sums.
+    pub fn reach_of_replay(&self, saved: Step, has_sum: impl Fn(Step) -> bool) -> Step {
+        self.steps_after(saved).find(|&it| !has_sum(it)).map_or(self.committed(), Step::previous)
+    }
+
+    /// The last step whose very bits a restore can reach if every disk is there. Only the leader knows
+    /// which are, and [`Leader::durable_step`](crate::leader::Leader::durable_step) goes by that.
     pub fn durable_step(&self) -> Step {
-        let unstored = self.steps_to_replay().find(|&it| self.stored_sums.get(it).is_none());
-        unstored.map_or(self.committed(), Step::previous)
+        self.reach_of_replay(self.replay_start(), |it| self.stored_sums.get(it).is_some())
+    }
+
+    /// What the host has in common with others that may fail with it.
+    pub fn site(&self, host: HostId) -> Site {
+        let it = self.assignments.host(host);
+        Site {
+            domain: it.domain,
+            machine: it.machine,
+            rank: it.role.target_slot().map(|at| at.rank),
+            is_dismissed: it.role == Role::Dismissed,
+            is_gone: self.catalog.gone().contains(&it.peer.incarnation),
+        }
     }
 
     /// Whether hosts may still be writing a sum that its commit does not list.

@@ -1,4 +1,4 @@
-//! How far apart the two copies of a shard must be.
+//! How far apart the copies of a shard, or of a stripe of a sum, must be.
 
 use spareline_protocol::{DomainId, HostId, MachineId, Rank};
 
@@ -46,9 +46,15 @@ impl Spread {
     /// Whether two hosts are far enough apart. The hosts of a domain or a machine fail together, and
     /// a restore is needed exactly when all hosts of a rank have failed.
     pub fn is_between(self, a: Site, b: Site) -> bool {
-        !(self.domains && a.domain == b.domain
-            || self.machines && a.machine == b.machine
-            || self.ranks && a.rank.is_some() && a.rank == b.rank)
+        self.is_met_by([a, b].into_iter())
+    }
+
+    /// Whether copies at these sites outlive the loss of any one domain, machine or rank.
+    pub fn is_met_by(self, sites: impl Iterator<Item = Site> + Clone) -> bool {
+        let Some(first) = sites.clone().next() else { return false };
+        !(self.domains && sites.clone().all(|it| it.domain == first.domain)
+            || self.machines && sites.clone().all(|it| it.machine == first.machine)
+            || self.ranks && first.rank.is_some() && sites.clone().all(|it| it.rank == first.rank))
     }
 }
 

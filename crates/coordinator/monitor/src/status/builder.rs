@@ -111,6 +111,9 @@ impl StatusBuilder<'_> {
                         saved_shards: leader.checkpoint_manager().saved_shards(),
                     });
             }
+            if let (Some(leader), Ok((_, now))) = (leader, self.coordinator) {
+                status.durable_step = leader.durable_step(now, run_state);
+            }
             status.warnings = self.warnings(&status, run_state);
         }
         (status.state, status.summary, status.hint) = match run_state {

@@ -2,6 +2,7 @@
 //! sums. Nearly every part asks about those, so they come with the context.
 
 mod by_host;
+mod durability;
 mod failed_disks;
 mod host_lookup;
 mod stored_sums;
@@ -11,11 +12,11 @@ mod sum_writes;
 
 use std::collections::BTreeSet;
 
-use spareline_protocol::{HostId, Now, SumReport};
+use spareline_protocol::{HostId, Now, Step, SumReport};
 
 use self::{
-    failed_disks::DiskFailures, host_lookup::HostLookup, stored_sums::SumTracker,
-    sum_holders::SumHolders,
+    durability::Durability, failed_disks::DiskFailures, host_lookup::HostLookup,
+    stored_sums::SumTracker, sum_holders::SumHolders,
 };
 pub(super) use self::{failed_disks::SumVerdict, sum_holders::keepers};
 use super::View;
@@ -29,6 +30,7 @@ pub(super) struct Storage {
     pub sums: SumTracker,
     pub sum_holders: SumHolders,
     pub disk_failures: DiskFailures,
+    durability: Durability,
     /// The hosts that the open proposal dismisses. No save may count on their disks any more.
     going: BTreeSet<HostId>,
 }
@@ -40,6 +42,7 @@ impl Storage {
             sums: SumTracker::default(),
             sum_holders: SumHolders::default(),
             disk_failures: DiskFailures::default(),
+            durability: Durability::default(),
             going: BTreeSet::new(),
         }
     }
@@ -76,8 +79,12 @@ impl Storage {
 
     pub fn poll(&mut self, view: View) -> Vec<CheckpointAction> {
         self.sums.writes.observe(view);
-        if let Some(step) = self.sum_holders.step_to_save(view) {
-            self.checkpoints.request_save_from(step);
+        if self.durability.take_search(view) {
+            self.durability.fragile_checkpoints =
+                self.with_cluster(view, |it, cluster| it.fragile(cluster));
+            if let Some(step) = self.durability.step_to_save(view, &self.sum_holders) {
+                self.checkpoints.request_save_from(step);
+            }
         }
         if view.run_state.stored_sums().lacks_disk() {
             self.checkpoints.request_save_from(view.run_state.position());
@@ -102,6 +109,11 @@ impl Storage {
         }
     }
 
+    /// The last step that a restore reaches even after the loss of one more machine, domain or rank.
+    pub fn durable_step(&self, view: View) -> Step {
+        self.durability.step(view, &self.sum_holders)
+    }
+
     pub fn warnings(&self, view: View) -> impl Iterator<Item = String> {
         let run_state = view.run_state;
         let stuck = (run_state.stored_sums().lacks_disk() && !view.is_paused()).then(|| {
@@ -111,7 +123,7 @@ impl Storage {
                 run_state.position().next()
             )
         });
-        stuck.into_iter().chain(self.sums.warnings(view)).chain(self.sum_holders.warning(run_state))
+        stuck.into_iter().chain(self.sums.warnings(view)).chain(self.durability.warning(run_state))
     }
 
     pub fn with_cluster<T>(

@@ -8,22 +8,13 @@ use std::{
     time::Duration,
 };
 
-use spareline_protocol::{
-    HostId, Now, Peer, Rank, Slot, Step, StoredSum, SumFile, SumReport, SumSpan,
-};
+use spareline_protocol::{HostId, Peer, Rank, Slot, Step, StoredSum, SumFile, SumReport, SumSpan};
 
 use super::{
     by_host::ByHost,
     failed_disks::{DiskFailures, FAILURE_LASTS_AFTER},
 };
-use crate::{
-    leader::{Presence, View},
-    run_state::RunState,
-};
-
-/// A search for lost sums visits every stripe, so it is not made at every poll.
-const SEARCH_GAP: Duration = Duration::from_secs(1);
-const SEARCH_GAP_PER_HOST: Duration = Duration::from_micros(100);
+use crate::leader::View;
 
 #[derive(Debug, Default)]
 pub(crate) struct SumHolders {
@@ -31,9 +22,6 @@ pub(crate) struct SumHolders {
     disks: ByHost<(Option<Peer>, Vec<SumSpan>)>,
     /// For a leaving host that has never reported to this leader, the last step that it can have.
     unheard_until: BTreeMap<HostId, Step>,
-    /// The latest step of which no live host has some stripe, at the last search.
-    lost: Option<Step>,
-    next_search_at: Now,
 }
 
 impl SumHolders {
@@ -124,62 +112,11 @@ impl SumHolders {
 
     /// The files of the live hosts that the run has not dismissed. What an earlier process
     /// of a host has listed does not count, because the host may have come back with another disk.
-    fn at_hand(&self, view: View) -> Vec<(HostId, &SumSpan)> {
+    pub(super) fn at_hand(&self, view: View) -> Vec<(HostId, &SumSpan)> {
         let counts =
             |host| view.is_alive(host) && !view.is_dismissed(host) && self.has_reported(view, host);
         let disks = self.disks.iter().filter(|&(host, _)| counts(host));
         disks.flat_map(|(host, (_, spans))| spans.iter().map(move |it| (host, it))).collect()
-    }
-
-    /// A step that a checkpoint should include, because every holder of one of its stripes is gone.
-    pub fn step_to_save(&mut self, view: View) -> Option<Step> {
-        if view.now < self.next_search_at {
-            return None;
-        }
-        self.next_search_at = view.now
-            + SEARCH_GAP
-                .max(SEARCH_GAP_PER_HOST * view.run_state.assignments().hosts().len() as u32);
-        self.lost = self.last_lost(view);
-        self.lost.filter(|_| view.run_state.spec().checkpoint_every_steps > 0)
-    }
-
-    pub fn warning(&self, run_state: &RunState) -> Option<String> {
-        let step = self.lost.filter(|&step| step > run_state.replay_start())?;
-        Some(format!(
-            "no live host has a part of the stored sum of step {step}; until the next checkpoint, \
-             a restore needs those hosts back, or may have to redo steps"
-        ))
-    }
-
-    fn last_lost(&self, view: View) -> Option<Step> {
-        let run_state = view.run_state;
-        let hosts = || run_state.assignments().hosts().map(|(host, _)| host);
-        let is_unknown = |host| match view.presence(host) {
-            Presence::Alive => !self.has_reported(view, host),
-            presence => presence == Presence::Awaited,
-        };
-        // A replay finds out by itself, and says so.
-        if run_state.position() < run_state.committed()
-            || run_state.is_starting_up()
-            || hosts().any(is_unknown)
-        {
-            return None;
-        }
-        let at_hand = self.at_hand(view);
-        // Consecutive steps of one generation have the same stripes, and are checked together.
-        let needed: Vec<_> = run_state.stored_sums().after(run_state.replay_start()).collect();
-        let alike = needed
-            .chunk_by(|(a, of_a), (b, of_b)| a.next() == *b && of_a.generation == of_b.generation);
-        alike.rev().find_map(|steps| {
-            let ((first, sum), (last, _)) = (steps[0], steps[steps.len() - 1]);
-            // Nearly every stripe has a holder with all of these steps.
-            let whole =
-                at_hand.iter().filter_map(|(_, it)| it.file(first).filter(|_| it.last >= last));
-            let files = lacking(sum, first, whole);
-            let at_hand = LazyCell::new(|| by_stripe(at_hand.clone()));
-            let spans = |file| at_hand.get(&stripe_of(file)).into_iter().flatten().map(|it| it.1);
-            files.filter_map(|file| last_gap(spans(file), first, last)).max()
-        })
     }
 }
 
@@ -259,13 +196,15 @@ pub(super) fn lacking(
     files.filter(move |file| !found[file.rank.index()][file.stripe.index as usize])
 }
 
-fn by_stripe(spans: Vec<(HostId, &SumSpan)>) -> BTreeMap<SumFile, Vec<(HostId, &SumSpan)>> {
+pub(super) fn by_stripe(
+    spans: Vec<(HostId, &SumSpan)>,
+) -> BTreeMap<SumFile, Vec<(HostId, &SumSpan)>> {
     let mut stripes = BTreeMap::<_, Vec<_>>::new();
     spans.into_iter().for_each(|it| stripes.entry(stripe_of(it.1.first)).or_default().push(it));
     stripes
 }
 
-fn stripe_of(file: SumFile) -> SumFile {
+pub(super) fn stripe_of(file: SumFile) -> SumFile {
     SumFile { step: Step(0), ..file }
 }
 
