@@ -100,6 +100,9 @@ pub struct Summary {
     /// kernels are noisy. It shows whether a replay has computed the very same gradient.
     #[serde(default)]
     pub hash: u64,
+    /// The same for all else that the pass hands in: the loss, the statistics, the modes and the buffers.
+    #[serde(default)]
+    pub extras_hash: u64,
     /// False if the trainer knows that its kernels give the same result whenever a pass is repeated.
     #[serde(default)]
     pub may_be_noisy: bool,
@@ -125,6 +128,7 @@ impl std::iter::Sum for Summary {
             norm_squared: all.norm_squared + piece.norm_squared,
             sum: all.sum + piece.sum,
             hash: all.hash.wrapping_add(piece.hash),
+            extras_hash: all.extras_hash.wrapping_add(piece.extras_hash),
             may_be_noisy: all.may_be_noisy || piece.may_be_noisy,
             wants_backend: all.wants_backend || piece.wants_backend,
             samples: all.samples.saturating_add(piece.samples),

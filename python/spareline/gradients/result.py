@@ -9,8 +9,9 @@ class PassResult(NamedTuple):
     #: That of the state after the pass, and the entries that have changed in a way it cannot show.
     digest: int
     changed_extras: list[str]
-    #: The gradient's squared norm, sum and hash. `None` if a collective of the pass was aborted.
-    summary: tuple[float, float, int] | None = None
+    #: The gradient's squared norm, sum and hash, and the `extras_hash`. `None` if a collective of
+    #: the pass was aborted.
+    summary: tuple[float, float, int, int] | None = None
     loss: float | None = None
     is_finite: bool = False
     #: How many ranks of a sharded model have set the flag that travels with their metrics.

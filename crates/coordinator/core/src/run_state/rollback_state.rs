@@ -3,18 +3,28 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Digest, GroupSet, HostId, Step};
+use spareline_protocol::{Digest, GroupId, GroupSet, HostId, Step, Summary, mix};
 
 /// What the passes of a committed step came to. A replay that computes it again is compared with this.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LoggedPasses {
     /// See [`VoteResult::fingerprint`](super::VoteResult::fingerprint).
     pub fingerprint: Digest,
+    /// See [`Self::extras_of`]. Earlier releases have not logged it.
+    #[serde(default)]
+    pub extras: Option<Digest>,
     /// The norm of each batch's gradient, in ascending order of group.
     pub norms: Vec<f64>,
     /// See [`spareline_protocol::StepSize::samples`].
     #[serde(default)]
     pub samples: u64,
+}
+
+impl LoggedPasses {
+    /// One hash of every batch's [`Summary::extras_hash`].
+    pub fn extras_of(passes: &[(GroupId, Summary)]) -> Digest {
+        Digest(passes.iter().map(|(_, it)| it.extras_hash).fold(0, mix))
+    }
 }
 
 /// The next step of a replay has been computed again, and has come to other bits than at first.

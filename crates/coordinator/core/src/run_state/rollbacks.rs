@@ -220,7 +220,8 @@ impl RunState {
         let norms = passes.iter().map(|(_, it)| it.norm_squared.sqrt()).collect();
         let (steps, catalog, it) = (&self.steps, &self.catalog, &mut self.rollbacks);
         let samples = passes.iter().map(|it| it.1).sum::<Summary>().samples;
-        it.passes.insert(steps.last(), LoggedPasses { fingerprint, norms, samples });
+        let extras = Some(LoggedPasses::extras_of(passes));
+        it.passes.insert(steps.last(), LoggedPasses { fingerprint, extras, norms, samples });
         it.is_noisy = passes.iter().any(|(_, it)| it.may_be_noisy);
         it.wants_backend.get_or_insert(passes.iter().any(|(_, it)| it.wants_backend));
         let begins_replay = |step: Step| {

@@ -4,7 +4,7 @@
 use spareline_protocol::{Rank, Refusal};
 
 use super::review::{StepResults, apart};
-use crate::run_state::{Entry, Impasse, RunState};
+use crate::run_state::{Entry, Impasse, LoggedPasses, RunState};
 
 /// What the run does instead of a commit, if the round has computed a committed step again and has not
 /// got its very bits.
@@ -18,12 +18,15 @@ pub(crate) fn check_recomputed(run_state: &RunState, results: &StepResults) -> O
         return None;
     }
     let (logged, passes) = (run_state.logged_passes(step), results.passes());
+    // Where the log lacks a hash, only the digests that the replay comes to can show a difference.
+    let is_digested = !run_state.steps().is_undigested(step);
     let are_passes_exact = match logged {
-        Some(logged) => logged.fingerprint == results.fingerprint(),
-        // The replay is from far back. The digests that it comes to will show any difference.
-        None => {
-            !run_state.steps().is_undigested(step) && !passes.iter().any(|it| it.1.may_be_noisy)
+        Some(logged) => {
+            logged.fingerprint == results.fingerprint()
+                && logged.extras.map_or(is_digested, |it| it == LoggedPasses::extras_of(&passes))
         }
+        // The replay is from far back.
+        None => is_digested && !passes.iter().any(|it| it.1.may_be_noisy),
     };
     // The same gradients may add up to other bits in the backend's own order.
     if are_passes_exact && !run_state.uses_backend() {

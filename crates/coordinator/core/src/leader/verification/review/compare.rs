@@ -259,6 +259,7 @@ mod tests {
             norm_squared: value * value,
             sum: value,
             hash: 0,
+            extras_hash: 0,
             may_be_noisy: false,
             wants_backend: false,
             samples: 0,
