@@ -8,6 +8,7 @@
 //! ```
 
 mod bucket;
+mod listing;
 pub mod manifest;
 mod open;
 mod rate_limit;

@@ -12,6 +12,7 @@ use spareline_node::{StoreFolder, durable};
 use spareline_protocol::{LogId, RunId, RunRecord, Step};
 
 use super::{
+    listing::Listed,
     manifest::{check_checksum, with_checksum},
     store::{Store, StoreError, unavailable},
     umask::{bits_of_writers, lets_all_write},
@@ -43,21 +44,36 @@ pub struct StoredRun {
 pub struct RunIndex(BTreeMap<(RunId, Step), StoredRun>);
 
 impl RunIndex {
-    /// Reads what the store has of this run now. If all its manifests are unreadable that is an
-    /// error, because the run's name is then unknown.
+    /// Reads all that can be read of this run now. If that does not show the run's name, it is an error.
     pub async fn read(
         &mut self,
         store: &Store,
         id: RunId,
     ) -> Result<Option<StoredRun>, StoreError> {
+        self.read_all_after(store, id, Step(u64::MAX)).await
+    }
+
+    /// The same, but fails if the store does not give a manifest of a step after `known`. Such a
+    /// manifest may show that the log has lost entries.
+    pub async fn read_all_after(
+        &mut self,
+        store: &Store,
+        id: RunId,
+        known: Step,
+    ) -> Result<Option<StoredRun>, StoreError> {
         let steps = store.steps(id).await?;
         self.0.retain(|(run, step), _| *run != id || steps.contains(step));
-        let mut damage = None;
+        let (mut damage, mut unread) = (None, None);
         for step in steps {
-            if self.0.contains_key(&(id, step)) || !store.is_published(id, step).await? {
+            if self.0.contains_key(&(id, step)) {
                 continue;
             }
-            match store.manifest(id, step).await {
+            let manifest = match store.is_published(id, step).await {
+                Ok(false) => continue,
+                Ok(true) => store.manifest(id, step).await,
+                Err(error) => Err(error),
+            };
+            match manifest {
                 Ok(manifest) => {
                     let origin = manifest.origin.map(|origin| origin.run);
                     let (name, log_ids) = (manifest.run_name, [manifest.log_id].into());
@@ -65,25 +81,30 @@ impl RunIndex {
                         StoredRun { id, name, origin, step: Some(step), log_ids, record: None };
                     self.0.insert((id, step), run);
                 }
-                Err(error @ StoreError::Unavailable(_)) => return Err(error),
+                Err(error @ StoreError::Unavailable(_)) if step > known => return Err(error),
+                Err(error @ StoreError::Unavailable(_)) => unread = Some((step, error)),
                 Err(error) => damage = Some(error),
             }
         }
         // After an accepted loss, the highest step need not be the latest in the log.
         let manifests = self.0.values().filter(|run| run.id == id);
         let latest = manifests.clone().max_by_key(|run| &run.log_ids);
-        let record = match store.record(id).await {
-            Err(StoreError::Damaged(_)) if latest.is_some() => None,
-            record => record?,
+        let path = store.latest_record(id).await?;
+        let (record, of_record) = match store.read_record(path.as_ref()).await {
+            Err(StoreError::Damaged(_)) if latest.is_some() => (None, None),
+            Err(error) if latest.is_none() => return Err(error),
+            // A record's name proves as much as its contents.
+            record => (record.ok().flatten(), path.and_then(|it| log_id_in(it.filename()?)?)),
         };
         let log_ids = manifests.flat_map(|run| run.log_ids.iter().copied());
-        let log_ids = log_ids.chain(record.as_ref().and_then(|it| it.log_id)).collect();
-        match (latest, damage) {
+        let log_ids = log_ids.chain(of_record).collect();
+        let (step, failure) = unread.unzip();
+        match (latest, damage.or(failure.filter(|_| record.is_none()))) {
             (None, Some(error)) => Err(error),
             (Some(latest), _) => Ok(Some(StoredRun { log_ids, record, ..latest.clone() })),
-            (None, None) => Ok(record.filter(|record| record.has_begun).map(|record| {
+            (None, None) => Ok(record.filter(|it| it.has_begun || step.is_some()).map(|record| {
                 let (name, origin) = (record.run_name.clone(), record.origin);
-                StoredRun { id, name, origin, step: None, log_ids, record: Some(record) }
+                StoredRun { id, name, origin, step, log_ids, record: Some(record) }
             })),
         }
     }
@@ -113,11 +134,15 @@ impl Store {
 
     /// The run's record, if the store has one.
     pub async fn record(&self, run: RunId) -> Result<Option<RunRecord>, StoreError> {
-        let Some(path) = self.latest_record(run).await? else { return Ok(None) };
+        self.read_record(self.latest_record(run).await?.as_ref()).await
+    }
+
+    async fn read_record(&self, path: Option<&Path>) -> Result<Option<RunRecord>, StoreError> {
+        let Some(path) = path else { return Ok(None) };
         // Nothing removes a record, so one that is listed and not found may be there after all.
-        let bytes = self.client()?.get(&path).await.map_err(unavailable)?.bytes().await?;
+        let bytes = self.client()?.get(path).await.map_err(unavailable)?.bytes().await?;
         let record = decode(&bytes).and_then(|record| match record_path(&record) {
-            written if written == path => Ok(Some(record)),
+            written if written == *path => Ok(Some(record)),
             written => Err(format!("it has the contents of {written}")),
         });
         record.map_err(|why| StoreError::Damaged(format!("cannot read {path}: {why}")))
@@ -129,10 +154,9 @@ impl Store {
             return Ok(None);
         }
         let folder = Path::from(run.to_string());
-        let listing = self.client()?.list_with_delimiter(Some(&folder)).await;
-        let paths = listing.map_err(unavailable)?.objects.into_iter().map(|it| it.location);
-        let records = paths.filter_map(|path| Some((log_id_in(path.filename()?)?, path)));
-        Ok(records.max().map(|(_, path)| path))
+        let records = self.list(&folder, |name| Some((log_id_in(name)?, name.to_owned()))).await?;
+        let records = records.into_iter().filter(|(_, it)| !matches!(it, Listed::Folder));
+        Ok(records.map(|it| it.0).max().map(|(_, name)| folder.join(name)))
     }
 
     /// Writes a run's record. The caller must know that this is the run's store.

@@ -15,7 +15,12 @@ use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 use spareline_node::{Hooks, StoreFolder};
 use spareline_protocol::{CheckpointId, LogId, Manifest, RunId, STORE_PART_BYTES, Shard, Step};
 
-use super::{manifest, rate_limit::RateLimit, umask};
+use super::{
+    listing::{Listed, list_bucket, list_local},
+    manifest,
+    rate_limit::RateLimit,
+    umask,
+};
 use crate::{
     blocking::blocking,
     shard_bytes::{buffer_for, gather},
@@ -128,11 +133,17 @@ impl Store {
         if !self.may_have(run).await? {
             return Err(absent());
         }
+        // One checkpoint that cannot be read says nothing of the others, but two may be an outage.
+        let mut failure = None;
         for &step in listed.iter().rev() {
-            if self.is_published(run, step).await? {
-                return Ok(());
+            match self.is_published(run, step).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => {}
+                Err(error) if failure.is_some() => return Err(error),
+                Err(error) => failure = Some(error),
             }
         }
+        failure.map_or(Ok(()), Err)?;
         if listed.is_empty() && self.latest_record(run).await?.is_some() {
             return Ok(());
         }
@@ -164,23 +175,7 @@ impl Store {
 
     /// The runs that have anything here.
     pub async fn runs(&self) -> Result<Vec<RunId>, StoreError> {
-        let run_of = |name: &str| manifest::hex(name).map(RunId);
-        self.client()?;
-        let Some(store) = self.folder.clone() else { return self.folders(None, run_of).await };
-        // One odd name or link fails the usual listing, and a stranger may have left one.
-        let list = move || {
-            let mut runs = BTreeSet::new();
-            for entry in store.path().read_dir()? {
-                let entry = entry?;
-                let may_be_folder = |_: &RunId| match entry.path().metadata() {
-                    Ok(found) => found.is_dir(),
-                    Err(error) => error.kind() != io::ErrorKind::NotFound,
-                };
-                runs.extend(entry.file_name().to_str().and_then(run_of).filter(may_be_folder));
-            }
-            Ok::<_, io::Error>(runs.into_iter().collect())
-        };
-        blocking(list).await.map_err(unavailable)
+        self.folders(&Path::default(), |name| manifest::hex(name).map(RunId)).await
     }
 
     /// The steps for which a run has any object here, oldest first. Unfinished uploads are
@@ -190,19 +185,32 @@ impl Store {
             return Ok(Vec::new());
         }
         let step_of = |name: &str| name.strip_prefix("step-")?.parse().ok().map(Step);
-        self.folders(Some(&Path::from(run.to_string())), step_of).await
+        self.folders(&Path::from(run.to_string()), step_of).await
     }
 
-    async fn folders<T: Ord>(
+    /// The entries of a folder whose names `parse` knows.
+    pub(super) async fn list<T: Send + 'static>(
         &self,
-        parent: Option<&Path>,
-        parse: impl Fn(&str) -> Option<T>,
+        folder: &Path,
+        parse: fn(&str) -> Option<T>,
+    ) -> Result<Vec<(T, Listed)>, StoreError> {
+        let (objects, folder) = (self.client()?, folder.clone());
+        let Some(root) = self.folder.clone() else {
+            return list_bucket(objects, &folder, parse).await.map_err(unavailable);
+        };
+        let list = move || list_local(&root.path().join(folder.as_ref()), parse);
+        blocking(list).await.map_err(unavailable)
+    }
+
+    /// Those of them that may be folders, in ascending order.
+    async fn folders<T: Ord + Send + 'static>(
+        &self,
+        parent: &Path,
+        parse: fn(&str) -> Option<T>,
     ) -> Result<Vec<T>, StoreError> {
-        let listing = self.client()?.list_with_delimiter(parent).await.map_err(unavailable)?;
-        let names = listing.common_prefixes.iter().filter_map(Path::filename);
-        let mut parsed: Vec<_> = names.filter_map(parse).collect();
-        parsed.sort();
-        Ok(parsed)
+        let entries = self.list(parent, parse).await?.into_iter();
+        let folders = entries.filter(|(_, it)| !matches!(it, Listed::File { .. }));
+        Ok(Vec::from_iter(BTreeSet::from_iter(folders.map(|(name, _)| name))))
     }
 
     /// Reads and verifies the manifest of a checkpoint.
@@ -422,12 +430,15 @@ impl Store {
     /// Checks that the store has an object of the right size for every shard of a manifest.
     pub async fn check_shards(&self, manifest: &Manifest) -> Result<(), StoreError> {
         let folder = folder(manifest.run, manifest.step);
-        let listing = self.client()?.list(Some(&folder)).map_ok(|meta| (meta.location, meta.size));
-        let sizes: BTreeMap<_, _> = listing.try_collect().await.map_err(unavailable)?;
+        let found = BTreeMap::from_iter(self.list(&folder, |name| Some(name.to_owned())).await?);
         for shard in &manifest.shards {
             let path = object(manifest.run, shard);
-            if sizes.get(&path) != Some(&shard.size_bytes) {
-                return Err(StoreError::Missing(format!("the store lacks {path}")));
+            match found.get(&manifest::object_name(shard)) {
+                Some(&Listed::File { size_bytes }) if size_bytes == shard.size_bytes => {}
+                Some(Listed::Unknown(error)) => {
+                    return Err(unavailable(format!("cannot read {path}: {error}")));
+                }
+                _ => return Err(StoreError::Missing(format!("the store lacks {path}"))),
             }
         }
         Ok(())
@@ -452,10 +463,16 @@ impl Store {
             if step >= newest || keep.contains(&step) {
                 continue;
             }
-            if self.has_unknown(run, step, |found| is_retired(step, found, retired)).await? {
-                tracing::debug!(%step, "a checkpoint that the log has not retired stays in the store");
-            } else {
-                self.remove(&folder(run, step)).await?;
+            match self.has_unknown(run, step, |found| is_retired(step, found, retired)).await {
+                Ok(false) => self.remove(&folder(run, step)).await?,
+                Ok(true) => {
+                    tracing::debug!(%step, "a checkpoint that the log has not retired stays in the store");
+                }
+                Err(error) => {
+                    tracing::warn!(%step, %error, "a checkpoint that cannot be read stays in the store");
+                    // The sweep must be repeated if it is the whole store that has failed.
+                    self.is_published(run, newest).await?;
+                }
             }
         }
         Ok(())
@@ -467,23 +484,27 @@ impl Store {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
             Err(error) => return Err(unavailable(error)),
         }
-        let paths = objects.list(Some(folder)).map_ok(|meta| meta.location);
-        let mut paths: Vec<_> = paths.try_collect().await.map_err(unavailable)?;
-        let is_set_aside =
-            |it: &mut Path| it.filename().is_some_and(|it| it.starts_with(SET_ASIDE));
-        let set_aside: Vec<_> = paths.extract_if(.., is_set_aside).collect();
-        for path in &set_aside {
-            let bytes = objects.get(path).await?.bytes().await?;
+        let set_aside = self
+            .list(folder, |name| {
+                (name.starts_with(SET_ASIDE) && name.ends_with(".json")).then(|| name.to_owned())
+            })
+            .await?;
+        let mut kept = BTreeSet::new();
+        for (name, _) in &set_aside {
+            let path = folder.clone().join(name.as_str());
+            let bytes = objects.get(&path).await?.bytes().await?;
             // Any of the shards may be those of a manifest that cannot be read.
-            let Ok(kept) = manifest::decode(&bytes) else { return Ok(()) };
-            let kept = BTreeSet::from_iter(kept.shards.iter().map(|it| object(kept.run, it)));
-            paths.retain(|path| !kept.contains(path));
+            let Ok(manifest) = manifest::decode(&bytes) else { return Ok(()) };
+            kept.extend(manifest.shards.iter().map(|it| object(manifest.run, it)).chain([path]));
         }
         if let Some(root) = self.folder.as_ref().filter(|_| set_aside.is_empty()) {
             // A listing hides the staging files that a killed upload leaves in a folder.
             let path = root.path().join(folder.as_ref());
             return blocking(|| std::fs::remove_dir_all(path)).await.map_err(unavailable);
         }
+        let paths = objects.list(Some(folder)).map_ok(|meta| meta.location);
+        let mut paths: Vec<_> = paths.try_collect().await.map_err(unavailable)?;
+        paths.retain(|path| !kept.contains(path));
         let paths = stream::iter(paths).map(Ok).boxed();
         objects.delete_stream(paths).map_ok(drop).try_collect().await.map_err(unavailable)
     }

@@ -180,7 +180,8 @@ impl ShardStore {
     /// its last entries. If a log ID proves that, the leader stops the run.
     async fn reported_store(&self) -> Result<Store, Outcome> {
         let store = self.present_store().await?;
-        match self.0.manifests.lock().await.read(&store, self.0.config.run).await {
+        let known = self.0.state.lock().in_store.last().copied().unwrap_or_default();
+        match self.0.manifests.lock().await.read_all_after(&store, self.0.config.run, known).await {
             Ok(run) => self.change(|state| {
                 state.store_log_ids = run.into_iter().flat_map(|run| run.log_ids).collect();
             }),

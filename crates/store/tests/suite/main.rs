@@ -4,6 +4,7 @@ mod buckets;
 mod durable;
 mod export;
 mod kills;
+mod odd_objects;
 mod shard_store;
 
 use bytes::Bytes;

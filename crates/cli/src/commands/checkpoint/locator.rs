@@ -7,7 +7,7 @@ use bytes::Bytes;
 use spareline_coordinator::status::{Condition, Detail};
 use spareline_net::Network;
 use spareline_protocol::{HostId, Origin, Refusal, RunId, Shard, Step};
-use spareline_store::{RateLimit, Store, fetch_remote};
+use spareline_store::{RateLimit, Store, StoreError, fetch_remote};
 
 use crate::options;
 
@@ -45,6 +45,8 @@ pub struct Unreadable {
     /// The step of a manifest, or `None` for the record that shows which weights the run has left.
     pub step: Option<Step>,
     pub why: String,
+    /// Whether the store gave an error and no wrong bytes, so that a later try may succeed.
+    may_pass: bool,
 }
 
 pub struct Found {
@@ -168,11 +170,10 @@ impl Locator {
                         has_failed_read: None,
                         shards: manifest.shards.into_iter().map(|shard| (shard, vec![])).collect(),
                     }),
-                    Err(error) if store.is_published(run, step).await.with_context(context)? => {
-                        errors.push((Some(step), error));
-                    }
                     // An upload that is under way, or was torn.
-                    Err(_) => {}
+                    Err(StoreError::Missing(_))
+                        if !store.is_published(run, step).await.with_context(context)? => {}
+                    Err(error) => errors.push((Some(step), error)),
                 }
             }
             let sibling = locator.checkpoints.last().filter(|found| found.run == run);
@@ -182,6 +183,7 @@ impl Locator {
                 run_name: run_name.clone(),
                 step,
                 why: error.to_string(),
+                may_pass: matches!(error, StoreError::Unavailable(_)),
             }));
         }
         Ok(Self { store: Some(store), ..locator })
@@ -271,8 +273,9 @@ impl Locator {
             (None, Some(found)) => it.step.is_some_and(|at| it.run != found.run || at > found.step),
             (None, None) => it.step.is_some(),
         };
-        if let Some(Unreadable { why, .. }) = self.unreadable.iter().rfind(may_be_meant) {
-            return Err(Refusal::new(
+        if let Some(Unreadable { why, may_pass, .. }) = self.unreadable.iter().rfind(may_be_meant) {
+            let refusal = if *may_pass { Refusal::unavailable } else { Refusal::new };
+            return Err(refusal(
                 format!("the checkpoint that is meant may be one that cannot be read: {why}"),
                 "repair the store, or name the step of a checkpoint that `spareline checkpoint list` shows",
             ));
