@@ -145,6 +145,14 @@ pub enum Job {
         /// The rate limit, or 0 for none.
         bytes_per_s: u64,
     },
+    /// Read a shard in the store, and check its checksum. With a checkpoint's first shard, read its
+    /// manifest too.
+    Scrub {
+        /// The shard to read.
+        shard: Shard,
+        /// The rate limit, or 0 for none.
+        bytes_per_s: u64,
+    },
     /// Write the manifest, if the store has every shard that it lists. It replaces the manifest of
     /// another checkpoint only if that is among the `retired`.
     Publish {

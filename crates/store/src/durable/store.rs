@@ -10,10 +10,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 use spareline_node::{Hooks, StoreFolder};
-use spareline_protocol::{CheckpointId, LogId, Manifest, RunId, STORE_PART_BYTES, Shard, Step};
+use spareline_protocol::{
+    CheckpointId, LogId, Manifest, RunId, STORE_PART_BYTES, Shard, ShardId, Step,
+};
 
 use super::{
     listing::{Listed, list_bucket, list_local},
@@ -341,25 +343,62 @@ impl Store {
         shard: &Shard,
         rate_limit: &RateLimit,
     ) -> Result<Bytes, StoreError> {
-        let path = &object(run, shard);
-        match self.size_of(path).await? {
+        let reads = self.reads(run, shard, rate_limit).await?.buffered(PARTS_IN_FLIGHT);
+        let bytes = gather(shard, buffer_for(shard).map_err(unavailable)?, reads).await?;
+        let bytes = bytes.ok_or_else(|| wrong_checksum(run, shard))?;
+        rate_limit.wait_for_bytes(shard.size_bytes).await;
+        Ok(bytes)
+    }
+
+    /// Verifies a shard's checksum, and keeps only two of its parts in memory. With a checkpoint's
+    /// first shard, it verifies the manifest too.
+    pub async fn scrub(
+        &self,
+        run: RunId,
+        shard: &Shard,
+        rate_limit: &RateLimit,
+    ) -> Result<(), StoreError> {
+        let ShardId { step, rank, chunk } = shard.id;
+        if (rank.0, chunk.index) == (0, 0)
+            && !self.manifest(run, step).await?.shards.contains(shard)
+        {
+            return Err(StoreError::Missing(StoreError::Occupied(step).to_string()));
+        }
+        let hash = |mut hasher: Box<blake3::Hasher>, parts: Vec<Bytes>| {
+            blocking(move || {
+                parts.iter().for_each(|part| _ = hasher.update(part));
+                Ok(hasher)
+            })
+        };
+        let reads = self.reads(run, shard, rate_limit).await?.buffered(2);
+        if reads.try_fold(Box::default(), hash).await?.finalize() != shard.checksum {
+            return Err(wrong_checksum(run, shard));
+        }
+        rate_limit.wait_for_bytes(shard.size_bytes).await;
+        Ok(())
+    }
+
+    /// The requests for a shard's parts, if its object has the right size.
+    async fn reads(
+        &self,
+        run: RunId,
+        shard: &Shard,
+        rate_limit: &RateLimit,
+    ) -> Result<impl Stream<Item = impl Future<Output = Result<Vec<Bytes>, StoreError>>>, StoreError>
+    {
+        let path = object(run, shard);
+        match self.size_of(&path).await? {
             Some(size) if size == shard.size_bytes => {}
             Some(size) if size > shard.size_bytes => {
                 return Err(StoreError::Damaged(format!("{path} is too long")));
             }
             _ => return Err(StoreError::Missing(format!("{path} is missing or too short"))),
         }
-        let buffer = buffer_for(shard).map_err(unavailable)?;
-        let part_bytes = self.part_bytes(shard, rate_limit);
-        let reads = parts(shard.size_bytes, part_bytes).map(|range| async move {
+        let ranges = parts(shard.size_bytes, self.part_bytes(shard, rate_limit));
+        Ok(stream::iter(ranges).map(move |range| async move {
             rate_limit.admit(&range).await;
-            Ok::<_, StoreError>(vec![self.client()?.get_range(path, range).await?])
-        });
-        let bytes = gather(shard, buffer, stream::iter(reads).buffered(PARTS_IN_FLIGHT)).await?;
-        let bytes =
-            bytes.ok_or_else(|| StoreError::Damaged(format!("{path} has the wrong checksum")))?;
-        rate_limit.wait_for_bytes(shard.size_bytes).await;
-        Ok(bytes)
+            Ok(vec![self.client()?.get_range(&object(run, shard), range).await?])
+        }))
     }
 
     /// Checks that every shard is in the store, and then writes the manifest. It replaces the
@@ -546,6 +585,10 @@ fn folder(run: RunId, step: Step) -> Path {
 
 fn object(run: RunId, shard: &Shard) -> Path {
     folder(run, shard.id.step).join(manifest::object_name(shard))
+}
+
+fn wrong_checksum(run: RunId, shard: &Shard) -> StoreError {
+    StoreError::Damaged(format!("{} has the wrong checksum", object(run, shard)))
 }
 
 fn parts(size_bytes: u64, part_bytes: u64) -> impl Iterator<Item = Range<u64>> {

@@ -84,6 +84,14 @@ impl ShardStore {
             Job::Verify(step) => self.verify(step).await,
             Job::Upload { shard, bytes_per_s } => self.upload(shard, bytes_per_s, host).await,
             Job::Download { shard, bytes_per_s } => self.download(shard, bytes_per_s, host).await,
+            Job::Scrub { shard, bytes_per_s } => {
+                let store = self.present_store().await?;
+                let read = store.scrub(run, &shard, &RateLimit::at(bytes_per_s)).await;
+                if read.is_err() {
+                    self.reported_store().await?;
+                }
+                Ok(read?)
+            }
             Job::Publish { manifest, retired, loss } => {
                 self.reported_store().await?.publish(&manifest, &retired, loss).await?;
                 // The store may have been unmounted in the meantime.

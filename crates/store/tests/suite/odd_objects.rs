@@ -69,6 +69,22 @@ async fn a_shard_or_a_record_that_cannot_be_read_is_not_taken_for_missing() {
 }
 
 #[tokio::test]
+async fn a_scrub_finds_a_flipped_bit_in_a_shard_or_in_its_manifest() {
+    let (_dir, store, folder) = store().await;
+    let scrub = async || store.scrub(RUN, &shard(3, 1000).0, &RateLimit::unlimited()).await;
+    for entry in fs::read_dir(folder.join("step-000000000003")).unwrap() {
+        let path = entry.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        for is_damaged in [true, false] {
+            bytes[100] ^= 1;
+            fs::write(&path, &bytes).unwrap();
+            let damage = scrub().await.err().map(|it| matches!(it, StoreError::Damaged(_)));
+            assert_eq!(damage, is_damaged.then_some(true));
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_sweep_keeps_what_it_cannot_read_and_goes_on() {
     let (_dir, store, folder) = store().await;
     make_unreadable(&folder.join("step-000000000001/manifest.json"));

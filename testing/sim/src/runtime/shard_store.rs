@@ -70,7 +70,9 @@ impl World {
     fn run_job(&mut self, node: Node, job_id: JobId, job: &Job) {
         let is_had = matches!(job, Job::Copy(source) if self.can_fetch(node, source));
         let misread = match job {
-            Job::Download { shard, .. } if self.misreads(shard) => Some(*shard),
+            Job::Download { shard, .. } | Job::Scrub { shard, .. } if self.misreads(shard) => {
+                Some(*shard)
+            }
             _ => None,
         };
         let before = (!matches!(job, Job::Copy(_))).then(|| self.store.shards.clone());
@@ -148,7 +150,9 @@ impl World {
                 Job::Copy(source) => {
                     self.transfer(self.fetch_delay(node, &source), node, &source.shard, work);
                 }
-                Job::Upload { shard, .. } | Job::Download { shard, .. } => {
+                Job::Upload { shard, .. }
+                | Job::Download { shard, .. }
+                | Job::Scrub { shard, .. } => {
                     self.transfer(Duration::ZERO, node, &shard, work);
                 }
                 _ => self.keep_after(Duration::ZERO, node, work),

@@ -107,7 +107,7 @@ impl CheckpointManager {
                 && !self.occupied.contains(&it.step)
                 && self.is_on_live_disks(cluster, it)
         };
-        let is_swept = self.swept == Self::kept_by_sweep(cluster)
+        let is_swept = self.swept == Self::kept_by_sweep(cluster) && !self.is_expiring(cluster)
             || self.store.trouble.is_some()
             || self.is_reading_back(cluster);
         !self.is_confirming() && is_swept && !cluster.catalog.in_tier(Tier::Disks).any(is_owed)

@@ -22,6 +22,7 @@ mod retention;
 mod save;
 mod spread;
 mod store_health;
+mod store_scrub;
 #[cfg(test)]
 mod tests;
 mod unreported_uploads;
@@ -45,7 +46,9 @@ use self::{
     inventories::Inventories,
     jobs::{Ended, Jobs},
     load_sources::LoadSources,
-    pending::{BadRead, Departures, Purpose, Save, SaveProgress, Search, SoughtUpload, Upload},
+    pending::{
+        BadRead, Departures, Purpose, Save, SaveProgress, Scrub, Search, SoughtUpload, Upload,
+    },
     proposals::Proposals,
     spread::RoundRobin,
     store_health::StoreHealth,
@@ -91,6 +94,9 @@ pub struct CheckpointManager {
     retained_up_to: Option<Step>,
 
     upload: Option<Upload>,
+    /// The latest upload that has ended, and when.
+    published: Option<(Step, Now)>,
+    scrub: Option<Scrub>,
     store: StoreHealth,
     swept: Vec<Step>,
     /// The durable checkpoints that a host has yet to look for in the store.
@@ -151,6 +157,8 @@ impl CheckpointManager {
             last_disk_scan: None,
             retained_up_to: None,
             upload: None,
+            published: None,
+            scrub: None,
             store: StoreHealth::default(),
             swept: Vec::new(),
             unconfirmed: BTreeSet::new(),
@@ -305,6 +313,7 @@ impl CheckpointManager {
             .clone()
             .into_iter()
             .chain(store)
+            .chain(self.scrub.iter().flat_map(|it| &it.trouble).map(|it| it.1.clone()))
             .chain(disks)
             .chain(short)
             .chain(incidents)
@@ -397,6 +406,13 @@ impl CheckpointManager {
         };
         if matches!(outcome, Outcome::Failed(_)) {
             self.inventories.quarantine(now, host);
+        }
+        // One object that cannot be read must not hold up the uploads.
+        if let Job::Scrub { shard, .. } = &job {
+            if outcome != Outcome::Done {
+                self.store.avoid(now, host);
+            }
+            return self.on_scrubbed(now, shard, &outcome);
         }
         let is_sought = matches!(&job, Job::Confirm(it) if !self.unconfirmed.contains(&it.step));
         // A store is not failing if it lacks what it was never known to have.

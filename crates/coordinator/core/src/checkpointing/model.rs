@@ -167,8 +167,15 @@ impl ModelShardStore {
                 self.verify(|id| id == shard.id);
                 Outcome::Failed("cannot read the shard".into())
             }
-            Job::Download { shard, .. } if store.damaged.contains(shard) => {
+            Job::Download { shard, .. } | Job::Scrub { shard, .. }
+                if store.damaged.contains(shard) =>
+            {
                 Outcome::Damaged("a shard has the wrong checksum".into())
+            }
+            Job::Scrub { shard, .. }
+                if store.shards.contains(shard) && store.manifests.contains(&shard.id.step) =>
+            {
+                Outcome::Done
             }
             Job::Download { shard, .. } if store.shards.contains(shard) => {
                 if self.store(*shard) != Outcome::Done {
@@ -201,7 +208,7 @@ impl ModelShardStore {
             {
                 Outcome::Done
             }
-            Job::Download { .. } | Job::Publish { .. } | Job::Confirm(_) => {
+            Job::Download { .. } | Job::Scrub { .. } | Job::Publish { .. } | Job::Confirm(_) => {
                 Outcome::Missing("a shard is missing".into())
             }
             Job::Record { .. } => Outcome::Done,
@@ -220,7 +227,7 @@ impl ModelShardStore {
         // A host reads the manifests before it changes any, and before it calls a shard lost.
         let has_read_manifests = match job {
             Job::Publish { .. } | Job::Sweep { .. } => true,
-            Job::Download { .. } | Job::Confirm(_) => outcome != Outcome::Done,
+            Job::Download { .. } | Job::Scrub { .. } | Job::Confirm(_) => outcome != Outcome::Done,
             _ => false,
         };
         if has_read_manifests && !matches!(outcome, Outcome::StoreFailed(_)) {

@@ -99,6 +99,26 @@ pub struct BadRead {
     pub is_damaged: bool,
 }
 
+/// A reading of the checkpoints in whose favour retention would delete others from the store.
+#[derive(Default)]
+pub struct Scrub {
+    /// In ascending order.
+    pub steps: Vec<Step>,
+    pub unread: BTreeSet<Shard>,
+    /// The shards that one read has found missing or damaged.
+    pub doubted: BTreeSet<ShardId>,
+    pub began: Now,
+    /// Whether any host has been told to read.
+    pub has_begun: bool,
+    /// A shard whose read has shown nothing, with the warning. No other is tried until it has been read.
+    pub trouble: Option<(Shard, String)>,
+    pub retry_at: Now,
+    /// Whether it goes before the next upload.
+    pub is_urgent: bool,
+    /// Whether a stop no longer waits for it.
+    pub is_long: bool,
+}
+
 /// What the store has said of a checkpoint that the log does not list there.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SoughtUpload {

@@ -22,8 +22,7 @@ impl StoreHealth {
         match outcome {
             Outcome::Done => self.trouble = None,
             Outcome::Occupied => {}
-            // The fault may be the host's, so another one reads the object next.
-            Outcome::Damaged(_) => _ = self.failed_at.insert(host, now),
+            Outcome::Damaged(_) => self.avoid(now, host),
             Outcome::Missing(why) | Outcome::StoreFailed(why) | Outcome::Failed(why) => {
                 self.trouble = Some(why.clone());
                 self.retry_at = now + RETRY_AFTER;
@@ -31,6 +30,11 @@ impl StoreHealth {
                 self.failed_at.insert(host, now);
             }
         }
+    }
+
+    /// The fault may be the host's, so another one reads the object next.
+    pub fn avoid(&mut self, now: Now, host: HostId) {
+        self.failed_at.insert(host, now);
     }
 
     pub fn has_failed_lately(&self, now: Now, host: HostId) -> bool {

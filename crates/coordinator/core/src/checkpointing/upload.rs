@@ -5,11 +5,7 @@ use std::collections::BTreeSet;
 use spareline_protocol::{GroupId, HostId, Job, Manifest, Now, Outcome, Refusal, ShardId, Step};
 
 use super::{
-    CheckpointManager, ClusterView,
-    pace::BATCH_MAX,
-    pending::Upload,
-    retention::{self, TierEntry},
-    store_health::RETRY_AFTER,
+    CheckpointManager, ClusterView, pace::BATCH_MAX, pending::Upload, store_health::RETRY_AFTER,
 };
 use crate::run_state::{CatalogEntry, Checkpoint, RecordState, Tier};
 
@@ -36,7 +32,20 @@ impl CheckpointManager {
         {
             return;
         }
+        if is_reading_back || !self.is_scrub_first(cluster) {
+            self.assign_uploads(now, cluster);
+        }
+        let is_idle = self.upload.is_none() && !self.proposals.is_publishing();
+        if !is_reading_back && (is_idle || !has_upload_precedence(cluster)) {
+            self.assign_scrub_jobs(now, cluster);
+        }
+    }
+
+    fn assign_uploads(&mut self, now: Now, cluster: &ClusterView) {
         let Some(checkpoint) = self.choose_upload(cluster) else { return };
+        if has_upload_precedence(cluster) {
+            self.cancel_scrub_jobs();
+        }
         let Some(upload) = &self.upload else { return };
         let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| shard.id).collect();
         let unsent = checkpoint.shards.iter().map(|placed| placed.shard);
@@ -154,6 +163,7 @@ impl CheckpointManager {
         match outcome {
             Outcome::Done => {
                 self.bad_in_store.retain(|id, _| id.step != step);
+                self.published = Some((step, now));
                 self.proposals.add(CatalogEntry::Durable { step });
             }
             // The store lacks a shard that was uploaded, so the upload starts again. Shards that
@@ -174,16 +184,7 @@ impl CheckpointManager {
     }
 
     fn retire_from_store(&mut self, now: Now, cluster: &ClusterView) {
-        let entry = |it: &Checkpoint| TierEntry {
-            step: it.step,
-            is_readable: it.is_durable() && it.is_restorable(),
-            is_in_use: it.is_pinned
-                || [self.last_loaded, self.candidate()].contains(&Some(it.step)),
-        };
-        let tier: Vec<_> = cluster.catalog.in_tier(Tier::Store).map(entry).collect();
-        for step in retention::expired(&tier, cluster.spec.keep_last_checkpoints as usize) {
-            self.proposals.add(CatalogEntry::Expire { step, tier: Tier::Store });
-        }
+        self.expire_after_scrub(now, cluster);
         let keep = Self::kept_by_sweep(cluster);
         let sweeping = self.jobs.iter().any(|(_, job)| matches!(job, Job::Sweep { .. }));
         // The sweep does not wait for pending entries: with frequent saves, there always are some.
@@ -211,6 +212,11 @@ impl CheckpointManager {
             self.jobs.assign(now, cluster, able[turn], job);
         }
     }
+}
+
+/// Whether an upload gets all of the store's bandwidth, and a scrub none.
+fn has_upload_precedence(cluster: &ClusterView) -> bool {
+    cluster.spec.store_mbit > 0 || cluster.stopping
 }
 
 pub(super) fn manifest(cluster: &ClusterView, checkpoint: &Checkpoint) -> Manifest {

@@ -4,3 +4,4 @@ mod races;
 mod restores;
 mod rig;
 mod saves;
+mod store_scrub;

@@ -418,7 +418,9 @@ impl Rig {
 
 fn rate_of(job: &Job) -> Option<u64> {
     match job {
-        Job::Upload { bytes_per_s, .. } | Job::Download { bytes_per_s, .. } => Some(*bytes_per_s),
+        Job::Upload { bytes_per_s, .. }
+        | Job::Download { bytes_per_s, .. }
+        | Job::Scrub { bytes_per_s, .. } => Some(*bytes_per_s),
         _ => None,
     }
 }
