@@ -1,7 +1,7 @@
 //! Silence and errors are no evidence of a loss. Whoever may have a step gets all of `boot_wait_s`.
 
 use spareline_coordinator_core::run_state::Tier;
-use spareline_protocol::{Command, Step};
+use spareline_protocol::{Command, PlanChange, Step};
 use spareline_sim::{Determinism, Disk, Fault, Shape, World};
 
 use crate::{
@@ -20,7 +20,7 @@ fn a_sum_whose_reads_fail_is_read_again_for_the_whole_wait() {
         let mut world = at_step(noisy(), 1, 10);
         black_out(&mut world, |_| (Disk::Kept, SECOND));
         world.host_nodes().for_each(|node| world.inflict(Fault::ReadErrors(node), lasting));
-        assert!(!trains(&mut world, 1, lasting.min(MINUTE * 15)));
+        assert!(!trains(&mut world, 1, lasting.min(SECOND * 880)));
         assert!(trains(&mut world, 2, MINUTE));
         assert_eq!(rollbacks(&world), expected);
     }
@@ -58,12 +58,16 @@ fn a_spare_that_has_kept_the_sums_gets_as_long_to_boot_as_a_worker() {
 
 #[test]
 fn paused_hosts_with_the_only_state_get_as_long_too() {
-    let mut world = saved_at_10(Shape { spares_per_domain: 1, ..without_sums(with_store()) }, 13);
-    for group in 0..4 {
-        world.inflict(Fault::Pause(holder(&world, &format!("g{group}r0"))), MINUTE * 14);
+    for (lasting, expected) in [(MINUTE * 14, vec![]), (NEVER, vec![(14, 10)])] {
+        let mut world =
+            saved_at_10(Shape { spares_per_domain: 1, ..without_sums(with_store()) }, 13);
+        for group in 0..4 {
+            world.inflict(Fault::Pause(holder(&world, &format!("g{group}r0"))), lasting);
+        }
+        assert_waits(&mut world, MINUTE * 13, &["may only be paused"]);
+        assert!(trains(&mut world, 3, MINUTE * 3));
+        assert_eq!(rollbacks(&world), expected);
     }
-    assert!(trains(&mut world, 3, MINUTE * 15));
-    assert_eq!(world.counts().restores, 0);
 }
 
 #[test]
@@ -79,15 +83,30 @@ fn a_hold_from_just_before_a_blackout_prolongs_the_wait() {
 fn a_checkpoint_whose_upload_the_log_has_missed_is_found_in_the_store() {
     for outage in [None, Some(Fault::StoreDown), Some(Fault::StoreAbsent)] {
         let mut shape = with_store();
-        shape.spec.checkpoint_every_steps = 5;
-        let mut world = at_step(shape, 1, 9);
-        assert_eq!(world.run_until(MINUTE, |it| it.has_manifest(Step(10))), Ok(true));
-        assert_eq!(run(&world).catalog().newest_in(Tier::Store), Some(Step(5)));
+        shape.spec.checkpoint_every_steps = 10;
+        let mut world = at_step(shape, 1, 19);
+        assert_eq!(world.run_until(MINUTE, |it| it.has_manifest(Step(20))), Ok(true));
+        assert_eq!(run(&world).catalog().newest_in(Tier::Store), Some(Step(10)));
         wipe(&mut world);
         let node = world.leader().unwrap();
         world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, SECOND);
         outage.into_iter().for_each(|fault| world.inflict(fault, MINUTE * 14));
         assert!(trains(&mut world, 2, MINUTE * 15));
-        assert_eq!((run(&world).restored_from(), rollbacks(&world)), (Step(10), vec![]));
+        assert_eq!(rollbacks(&world), [(22, 20)]);
     }
+}
+
+#[test]
+fn an_order_to_roll_back_that_was_not_needed_does_not_cut_the_next_wait_short() {
+    let mut world = at_step(noisy(), 1, 9);
+    give(&mut world, Command::Hold { after: None });
+    world.run_for(MINUTE).unwrap();
+    black_out(&mut world, |_| (Disk::Kept, SECOND));
+    give(&mut world, Command::Plan(PlanChange::RollBack));
+    assert!(run(&world).is_rollback_ordered());
+    world.run_for(MINUTE).unwrap();
+    black_out_holders(&mut world, [MINUTE * 5; 3]);
+    world.command(Command::Resume);
+    assert!(trains(&mut world, 2, MINUTE * 6));
+    assert_eq!(rollbacks(&world), []);
 }

@@ -54,6 +54,9 @@ pub(super) struct Rollbacks {
     pub must_restore: bool,
     /// Whether an operator has ordered a rollback since the last commit or confirmation.
     pub is_ordered: bool,
+    /// Whether a replay has reached the last commit since that order, which was therefore not needed.
+    #[serde(default)]
+    pub has_caught_up: bool,
     /// The latest step that `checkpoint save` or a stop has confirmed, or at which the run has finished.
     pub confirmed: Step,
     /// How many hosts had joined by the last commit.
@@ -61,4 +64,13 @@ pub(super) struct Rollbacks {
     /// The last committed step when each host last gave up a slot, and when the run last ended.
     pub left_slot_at: BTreeMap<HostId, Step>,
     pub ended_at: Step,
+}
+
+impl Rollbacks {
+    /// An order is meant for one loss of the state, and must not lift the bounds and waits of the
+    /// next. Until then it stands, because the replay's last state has yet to be compared.
+    pub fn note_replay(&mut self, is_restore: bool, is_at_last_commit: bool) {
+        self.is_ordered &= !(is_restore && self.has_caught_up && !self.has_replay_differed);
+        self.has_caught_up = is_at_last_commit;
+    }
 }

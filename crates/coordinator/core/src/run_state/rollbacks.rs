@@ -238,6 +238,12 @@ impl RunState {
             let is_kept = matches!(change, Change::Ended(ending) if ending.is_clean())
                 && (self.is_finished() && self.position == committed || self.is_last_step_saved());
             let it = &mut self.rollbacks;
+            let is_restore = matches!(change, Change::Restore { .. });
+            if is_restore
+                || matches!(change, Change::Replayed { .. } | Change::SkippedAbandonedSteps { .. })
+            {
+                it.note_replay(is_restore, self.position == committed);
+            }
             match *change {
                 Change::Committed { .. } => {
                     (it.known_hosts, it.is_ordered, it.has_replay_differed) = (hosts, false, false);
@@ -289,7 +295,7 @@ impl RunState {
     }
 
     pub(super) fn order_rollback(&mut self, out: &mut Vec<Change>) {
-        self.rollbacks.is_ordered = true;
+        (self.rollbacks.is_ordered, self.rollbacks.has_caught_up) = (true, false);
         out.push(Change::RollbackOrdered);
         self.set_participants(self.participants.clone(), false, out);
     }
