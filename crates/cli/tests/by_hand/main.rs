@@ -3,6 +3,7 @@
 mod audit;
 mod bad_input;
 mod changes;
+mod changing_store;
 mod checkpoints;
 mod clock;
 mod cluster;

@@ -1,15 +1,17 @@
 //! Finding checkpoints, in a live run or in a store, and getting at their shards.
 
-use std::net::SocketAddr;
+use std::{collections::BTreeMap, net::SocketAddr};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use spareline_coordinator::status::{Condition, Detail};
 use spareline_net::Network;
-use spareline_protocol::{HostId, Origin, Refusal, RunId, Shard, Step};
+use spareline_protocol::{HostId, Manifest, Origin, Refusal, RunId, Shard, Step};
 use spareline_store::{RateLimit, Store, StoreError, fetch_remote};
 
 use crate::options;
+
+const LISTINGS_MAX: usize = 10;
 
 /// Where to look.
 #[derive(clap::Args)]
@@ -149,8 +151,8 @@ impl Locator {
                 errors.push((None, error));
                 None
             });
-            for step in store.steps(run).await.with_context(context)? {
-                match store.manifest(run, step).await {
+            for (step, manifest) in manifests(&store, run).await.with_context(context)? {
+                match manifest {
                     Ok(manifest) => locator.checkpoints.push(Found {
                         is_abandoned: record
                             .as_ref()
@@ -170,9 +172,6 @@ impl Locator {
                         has_failed_read: None,
                         shards: manifest.shards.into_iter().map(|shard| (shard, vec![])).collect(),
                     }),
-                    // An upload that is under way, or was torn.
-                    Err(StoreError::Missing(_))
-                        if !store.is_published(run, step).await.with_context(context)? => {}
                     Err(error) => errors.push((Some(step), error)),
                 }
             }
@@ -321,6 +320,39 @@ impl Locator {
             (from_hosts, _) => Ok(from_hosts?),
         }
     }
+}
+
+/// The manifests of a run, without the steps whose upload is under way or was torn.
+///
+/// Retention may remove a checkpoint between the listing and the read of its manifest. The store then
+/// has a newer one, which must be found, or an old pin would pass for the newest.
+async fn manifests(
+    store: &Store,
+    run: RunId,
+) -> anyhow::Result<BTreeMap<Step, Result<Manifest, StoreError>>> {
+    let (mut found, mut listed) = (BTreeMap::new(), store.steps(run).await?);
+    let newest = listed.last().copied();
+    for _ in 0..LISTINGS_MAX {
+        for &step in Vec::from_iter(listed.iter().filter(|it| !found.contains_key(*it))) {
+            match store.manifest(run, step).await {
+                Err(StoreError::Missing(_)) if !store.is_published(run, step).await? => {}
+                // The upload has ended between those two requests.
+                Err(StoreError::Missing(_)) => {
+                    _ = found.insert(step, store.manifest(run, step).await)
+                }
+                read => _ = found.insert(step, read),
+            }
+        }
+        if found.keys().next_back().copied() >= newest {
+            return Ok(found);
+        }
+        let before = std::mem::replace(&mut listed, store.steps(run).await?);
+        if before == listed {
+            return Ok(found);
+        }
+        ensure!(listed.last() >= before.last(), "checkpoints have vanished while it was read");
+    }
+    bail!("its checkpoints are replaced faster than they can be read")
 }
 
 pub fn describe(shard: &Shard) -> String {

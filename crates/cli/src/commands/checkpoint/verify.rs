@@ -1,10 +1,11 @@
 use std::{
+    collections::BTreeSet,
     io::{self, Write},
     path::Path,
 };
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use spareline_protocol::{Refusal, Shard};
+use spareline_protocol::{Refusal, RunId, Shard, Step};
 use spareline_store::{RateLimit, check_local, check_remote};
 
 use super::{
@@ -15,6 +16,7 @@ use crate::{exit::Exit, options::Cluster};
 
 /// The number of shards that are checked at once. Each check may hold a whole shard in memory.
 const SHARDS_AT_ONCE: usize = 4;
+const SEARCHES_MAX: usize = 10;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Tier {
@@ -39,6 +41,22 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
+    let mut verified = BTreeSet::new();
+    for _ in 0..SEARCHES_MAX {
+        if let Some(all_sound) = verify_others(&args, &mut verified).await? {
+            return Ok(Exit::from_verdict(all_sound));
+        }
+    }
+    let cause = "the run replaces its checkpoints faster than they can be read";
+    Err(Refusal::unavailable(cause, "hold it first, or pin one and name it with --step").into())
+}
+
+/// Returns whether all checkpoints besides those `verified` are sound, or `None` if the newest has been
+/// replaced before it could be read.
+async fn verify_others(
+    args: &Args,
+    verified: &mut BTreeSet<(RunId, Step)>,
+) -> anyhow::Result<Option<bool>> {
     let locator = args.location.search().await?;
     let mut all_sound = locator.unreadable.is_empty();
     for Unreadable { why, .. } in &locator.unreadable {
@@ -49,13 +67,16 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     } else {
         &locator.checkpoints
     };
-    for found in chosen {
+    let mut overtaken_runs = BTreeSet::new();
+    for found in chosen.iter().filter(|it| verified.insert((it.run, it.step))) {
+        overtaken_runs.remove(&found.run);
         let mut problems = verify(&locator, found).await;
         let mut tiers = (found.on_disks, found.in_store);
         if !problems.is_empty() {
             // A live run clears old checkpoints, perhaps while one is being read.
             let later = args.location.search().await?;
             if later.network.is_some() == locator.network.is_some()
+                && later.checkpoints.iter().any(|it| it.run == found.run && it.step > found.step)
                 && later.unreadable.iter().all(|it| it.step != Some(found.step))
             {
                 let is_it = |it: &&Found| (it.run, it.step) == (found.run, found.step);
@@ -77,12 +98,13 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             (false, true) => sound("in the store"),
             (false, false) => {
                 all_sound &= args.step.is_none();
+                overtaken_runs.insert(found.run);
                 "replaced by a newer one meanwhile".into()
             }
         };
         writeln!(io::stdout(), "run {} step {}: {verdict}", found.run, found.step)?;
     }
-    Ok(Exit::from_verdict(all_sound))
+    Ok((!all_sound || overtaken_runs.is_empty()).then_some(all_sound))
 }
 
 /// Refuses the target of a rewind unless this process can read every shard, because no host is
