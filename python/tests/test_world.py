@@ -456,8 +456,9 @@ def test_a_python_that_was_built_against_an_old_glibc_trains(cluster: Cluster):
     assert len(cluster.log()) == world_script.EPOCHS * len(DATA) // world_script.BATCH_SIZE
 
 
-def test_a_sum_over_one_group_that_is_divided_by_all_ranks_is_refused(cluster: Cluster):
+@pytest.mark.parametrize("model", ["narrow", "wide"])
+def test_a_sum_over_one_group_that_is_divided_by_all_ranks_is_refused(cluster: Cluster, model: str):
     options = "--groups 2 --hosts-per-group 2 --coordinators 1"
-    cluster.launch(options, world_script.__file__, "replicated")
+    cluster.launch(options, world_script.__file__, "replicated", model)
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert "sums its gradients with all_reduce" in cluster.output()

@@ -27,7 +27,9 @@ def build(world_size: int, rank: int):
     sampler = DistributedSampler(DATA, num_replicas=world_size, rank=rank, shuffle=False)
     loader = DataLoader(DATA, BATCH_SIZE, sampler=sampler)
     torch.manual_seed(0)
-    model = (Gathering if "gathers" in sys.argv else torch.nn.Linear)(4, 2)
+    model = (Gathering if "gathers" in sys.argv else torch.nn.Linear)(
+        4, 20 if "wide" in sys.argv else 2
+    )
     if "sharded" in sys.argv:
         torch.distributed.fsdp.fully_shard(model)
     optimizer = torch.optim.SGD(model.parameters(), lr=BATCH_SIZE * world_size / 256)

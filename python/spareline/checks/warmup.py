@@ -13,6 +13,7 @@ from spareline.checks.body import LoopChecks
 from spareline.checks.doubling import check_doubling
 from spareline.checks.probes import Probes
 from spareline.checks.requests import Passes
+from spareline.checks.summed_gradients import check_ranks_average
 from spareline.checks.untouched import check_unchanged, check_untouched
 from spareline.data.batch import BatchId
 from spareline.data.loader import BatchFunction
@@ -77,7 +78,7 @@ class WarmupChecks:
         check_unchanged(self._known, self._restore)
         yield from probes.check_warmup()
         if has_divisor and sharding and Check.SUMMED_GRADIENTS.is_on and not self.may_sum_gradients:
-            yield from world_probes.check_ranks_average(probes, model, sharding)
+            yield from check_ranks_average(probes, model, sharding)
         if (groups := world.known_groups()) is not None and groups != 1:
             if Check.SAME_DATA.is_on and isinstance(source, BatchFunction):
                 with self._state.resume_points.sizes.loading(is_warmup=True):

@@ -33,7 +33,6 @@ from spareline.parallel.process_group import (
     tensors_in,
 )
 from spareline.tensors import spread, storage_address
-from spareline.torch_compat import fsdp_groups
 
 if TYPE_CHECKING:
     from spareline.parallel.sharding import Sharding
@@ -152,31 +151,6 @@ def check_collectives(
                 yield from _check_sum_by_hand(probes, of_ddp)
 
 
-def check_ranks_average(probes: Probes, model: nn.Module, sharding: "Sharding") -> Passes[None]:
-    """Refuses `divide_by` in a group that adds up its ranks' gradients.
-
-    The ranks' divisors are averaged. Those of such a script may be the ranks' own counts, which
-    would have to be added, or their total, or the loss may have been divided beforehand.
-    """
-    groups = [it for it in fsdp_groups(model) if it.parameters]
-    # Experts are sharded over fewer ranks than have sent them tokens.
-    ranks = max((it.size for it in groups), default=1)
-    factors = {it.divisor for it in groups if it.size == ranks}
-    if all(probes.gather(ranks == 1)) and (ranks := sharding.data.size) > 1:
-        skew = _Skew(probes, model, sharding, has_divisor=True)
-        if (skewed := (yield from _try_pass(probes, sharding, nullcontext, skew))) is not None:
-            before, after = _totals_around_sum(probes, skew, skewed[0])
-            if before and math.isclose(after, before * ranks, rel_tol=TOLERANCE):
-                factors = {1}
-    if (factor := min(factors, default=ranks)) < ranks:
-        Check.SUMMED_GRADIENTS.refuse(
-            f"run.step() takes the mean of the ranks' divide_by, but their {ranks} gradients are "
-            f"added up and divided by {factor:g}",
-            "pass each rank's own sum of losses and count of tokens, and average the gradients: "
-            "remove set_gradient_divide_factor, or divide by the group's size after the all_reduce",
-        )
-
-
 @contextmanager
 def _world_of_ddp(probes: Probes, groups: int) -> Iterator[None]:
     """What the loop does to `grad` only among several ranks never reaches a step."""
@@ -267,15 +241,10 @@ def _check_sum_by_hand(probes: Probes, of_ddp: _World) -> Passes[None]:
 
 def _check_divisor(probes: Probes, skew: "_Skew", gradient: Tensor, groups: int) -> None:
     """Averaging among a group's ranks keeps the total of their gradients."""
-    before, after = _totals_around_sum(probes, skew, gradient)
+    ours = [skew.total_before_sum or 0.0, float(gradient.sum())]
+    before, after = map(math.fsum, zip(*probes.gather(ours), strict=True))
     if before and math.isclose(after * groups, before, rel_tol=TOLERANCE):
         _refuse_sum_by_hand()
-
-
-def _totals_around_sum(probes: Probes, skew: "_Skew", gradient: Tensor) -> Iterator[float]:
-    """The total of all ranks' gradients before the loop reduced them by hand, and at its end."""
-    ours = [skew.total_before_sum or 0.0, float(gradient.sum())]
-    return map(math.fsum, zip(*probes.gather(ours), strict=True))
 
 
 def _refuse_sum_by_hand() -> None:
@@ -352,11 +321,12 @@ class _Skew:
         operation = getattr(options, "reduceOp", None)
         if operation is not None and operation.op in (dist.ReduceOp.SUM, dist.ReduceOp.AVG):
             for tensor in tensors_in(args[0]):
-                if not self._is_scripts_own(tensor, is_reduced=True):
-                    continue
+                is_own = self._is_scripts_own(tensor, is_reduced=True)
+                has_fsdp = self._sharding is not None and self._sharding.fsdp_phases()
                 if not self._is_gradient(tensor):
-                    self._scale("all_reduce", tensor)
-                elif self.total_before_sum is None:
+                    if is_own:
+                        self._scale("all_reduce", tensor)
+                elif self.total_before_sum is None and (is_own or not has_fsdp):
                     self.total_before_sum = float(self._sample_gradient().sum())
         return args
 
