@@ -24,6 +24,7 @@ from spareline.checks.stray_writes import restart_if_flipped
 from spareline.checks.unsaved_tensors import SAVE_IT, UnsavedTensors, find_instances
 from spareline.checks.unsaved_variables import Finding, Script, UnsavedVariables
 from spareline.errors import RestartRequired, refusal
+from spareline.gradients.averaging import Gradients
 from spareline.heuristics import Check
 from spareline.state.attributes import Value, differences, is_progression
 from spareline.state.model import Place
@@ -47,11 +48,11 @@ class LoopChecks:
         state: State,
         saved: Sequence[object],
         probes: Probes,
-        own_storages: Callable[[], list[int]],
+        gradients: Gradients,
         on_step: object,
     ) -> None:
         """`saved` has the optimizers and the entries of the state."""
-        self._saved, self._own_storages = saved, own_storages
+        self._saved, self._gradients = saved, gradients
         self._model, self._state, self._probes = model, state, probes
         #: Where the script's code begins: its loop, or the methods of these names of some objects.
         self._roots: list[object] = []
@@ -222,6 +223,7 @@ class LoopChecks:
                 frozen = self._state.frozen
                 trained = {k: p for k, p in self._state.parameters.items() if k not in frozen}
                 self._zeros = KeptZeros(self._variables.calls("zero_grad"), optimizers, trained)
+                self._gradients.own_memory.note_allocated(self._zeros.parameters)
                 _refuse_values(self._variables.foreseen(first_pass), "changes")
                 if first_pass is not None:
                     _refuse_left_by_update(self._variables.left_by_update(first_pass))
@@ -230,7 +232,7 @@ class LoopChecks:
         if Check.UNSAVED_TENSORS.is_on:
             with self._watching():
                 self._tensors = UnsavedTensors(
-                    self._model, self._state, self._own_storages, self._is_used
+                    self._model, self._state, self._gradients.storages, self._is_used
                 )
                 self._tensors.search()
 

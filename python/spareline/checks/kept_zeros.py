@@ -44,6 +44,10 @@ class KeptZeros:
             if parameter in members
         ]
 
+    @property
+    def parameters(self) -> list[Tensor]:
+        return [parameter for _, parameter, *_ in self._kept]
+
     def fill(self) -> None:
         """Call it at the end of a pass."""
         for name, parameter, optimizer, group in self._kept:

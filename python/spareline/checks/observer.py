@@ -58,9 +58,7 @@ class Observer:
         self._known, self._group, self._taking_long = known, group, taking_long
         gather = (lambda ours: [ours]) if group is None else group.gather
         self._probes = probes = Probes(known.state, gather)
-        self._body = body = LoopChecks(
-            model, known.state, saved, probes, gradients.storages, on_step
-        )
+        self._body = body = LoopChecks(model, known.state, saved, probes, gradients, on_step)
         self._stray_writes = StrayWrites(known.state, probes.witness)
         self.warmup = WarmupChecks(model, known, body, probes, restore)
         #: It is made once, in this host's first exchange.

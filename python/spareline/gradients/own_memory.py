@@ -6,29 +6,32 @@ prevents that by allocating `grad` once. Here the tensor is copied instead, unti
 that nobody else keeps it.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import partial
 
 import torch
 from torch import Tensor, nn
 from torch.multiprocessing.reductions import StorageWeakRef
+from torch.utils.hooks import RemovableHandle
 
 from spareline.torch_compat import count_gradient_hooks, gradient_of
 
 
 class OwnMemory:
-    def __init__(self, parameters: Iterable[Tensor]) -> None:
-        plain = [each for each in parameters if type(each) is nn.Parameter]
-        # Such a script may use its graph only for some batches.
-        self._allocated = {id(each) for each in plain if gradient_of(each) is not None}
-        # A script's hook may keep the tensor, which in plain PyTorch is then `grad` itself.
-        hooked = zip(plain, count_gradient_hooks(plain), strict=True)
-        plain = [each for each, hooks in hooked if not hooks or id(each) in self._allocated]
+    def __init__(self, parameters: Sequence[Tensor]) -> None:
+        self._allocated: set[int] = set()
+        self._hooks: dict[int, RemovableHandle] = {}
         #: The memory that each parameter's gradient has come in.
         self._copied: dict[int, StorageWeakRef] = {}
-        # Under compiled autograd, Dynamo would otherwise trace it.
-        hook = torch.compiler.disable(self._copy)
-        self._hooks = {id(each): each.register_hook(partial(hook, each)) for each in plain}
+        # A script's hook may keep the tensor, which in plain PyTorch is then `grad` itself.
+        hooked = zip(parameters, count_gradient_hooks(parameters), strict=True)
+        self._watch(each for each, hooks in hooked if not hooks)
+        self.note_allocated([each for each in parameters if gradient_of(each) is not None])
+
+    def note_allocated(self, parameters: Sequence[Tensor]) -> None:
+        """In plain PyTorch these keep their `grad`, so a graph may come in any later pass."""
+        self._allocated.update(map(id, parameters))
+        self._watch(parameters)
 
     def end_backward(self) -> None:
         for key, memory in self._copied.items():
@@ -39,6 +42,13 @@ class OwnMemory:
     def close(self) -> None:
         while self._hooks:
             self._hooks.popitem()[1].remove()
+
+    def _watch(self, parameters: Iterable[Tensor]) -> None:
+        # Under compiled autograd, Dynamo would otherwise trace it.
+        hook = torch.compiler.disable(self._copy)
+        for each in parameters:
+            if type(each) is nn.Parameter and id(each) not in self._hooks:
+                self._hooks[id(each)] = each.register_hook(partial(hook, each))
 
     def _copy(self, parameter: Tensor, gradient: Tensor | None) -> Tensor | None:
         is_first = gradient_of(parameter) is None
