@@ -158,7 +158,7 @@ test-outside: release $(VENV)/.ready
 BUG_CASES = SPARELINE_PROGRAM=$(abspath $(TARGET))/release/spareline \
 	pytest --numprocesses=$$((($$(nproc) + 2) / 3)) --dist=load --maxschedchunk=1 python/tests/slow
 test-open-bugs: extension release environments
-	$(BUG_CASES) -m xfail
+	$(BUG_CASES) python/tests/open_bugs -m xfail
 
 test-fixed-bugs: extension release environments
 	$(BUG_CASES) -m 'not xfail'
@@ -212,7 +212,7 @@ release:
 	$(PYO3) cargo build --release --locked --package spareline-cli --package spareline-python \
 		--features spareline-python/bindings --bin spareline
 
-environments: $(TORCHTITAN)/.ready
+environments: $(TORCHTITAN)/.ready $(MEGATRON)/.ready
 	$(ON_OLDER_TORCH) $(VENV)/torch-$(TORCH_VERSION)/.ready
 
 # The other tests use the source tree. This one installs the package as a user does.
