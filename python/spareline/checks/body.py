@@ -25,7 +25,7 @@ from spareline.checks.unsaved_tensors import SAVE_IT, UnsavedTensors, find_insta
 from spareline.checks.unsaved_variables import Finding, Script, UnsavedVariables
 from spareline.errors import RestartRequired, refusal
 from spareline.gradients.averaging import Gradients
-from spareline.heuristics import Check
+from spareline.heuristics import Check, host_locals
 from spareline.state.attributes import Value, differences, is_progression
 from spareline.state.model import Place
 from spareline.state.state import State
@@ -69,6 +69,8 @@ class LoopChecks:
         self._is_warmup = True
         #: The latest step that this host was asked to compute.
         self._step: int | None = None
+        #: That of its latest pass since it has joined, even if that was thrown away.
+        self._step_of_pass: int | None = None
         self._is_next_to_last = False
         self._passes = self._commits = 0
         self._has_begun_watching = False
@@ -76,8 +78,6 @@ class LoopChecks:
         self._switched: dict[str, bool] = {}
         #: The modes when `run.step` returned, and whether that was in a warm-up pass.
         self._modes_after_step: tuple[list[bool], bool] | None = None
-        #: Those before a warm-up pass of a host that has joined.
-        self._modes_to_restore: list[bool] | None = None
         self.switches = LateSwitches(state.attributes)
         self._in_body = _Counters(state)
         self._after_step = _Counters(state)
@@ -125,9 +125,16 @@ class LoopChecks:
             restart_if_flipped(self._state, self._probes.witness)
             launcher.halt_run(refused)
 
-    def begin_body(self, step: int | None, *, has_joined: bool) -> None:
+    def as_in_first_pass(self) -> AbstractContextManager[None]:
+        return nullcontext() if self._variables is None else self._variables.unlatched()
+
+    def may_switch_once(self) -> bool:
+        """Whether a flag or a trainer may keep a repeated pass from switching a mode again."""
+        return bool(host_locals or self._hook_names)
+
+    def begin_body(self, step: int | None, *, stands_for: int | None) -> None:
         """A warm-up pass has no step."""
-        self._is_warmup = step is None
+        self._is_warmup, self._step_of_pass = step is None, stands_for
         if not (self._passes or self._first_pass) and Check.HIDDEN_STATE.is_on:
             with self._watching():
                 self._first_pass = FirstPass(self._script().read().search)
@@ -136,9 +143,6 @@ class LoopChecks:
             self.switches.begin(step, will_switch_again=repeats)
             if self._variables is not None and self._variables.switches_behind_a_flag():
                 self._hooks.enter_context(self.switches.following_calls())
-        # Set-up is kept, but later warm-up passes stand for another step than the coming one.
-        is_undone = step is None and has_joined
-        self._modes_to_restore = self._state.attributes.modes() if is_undone else None
         self._in_body.begin()
         self._hooks.enter_context(self._probes.body(step))
         if step is None:
@@ -248,7 +252,7 @@ class LoopChecks:
         if (variables := self._variables) is not None:
             with self._watching():
                 counted = variables.counted() if by_pass else []
-                _refuse_values([*counted, *variables.changed(self._step, by_pass=by_pass)])
+                _refuse_values([*counted, *variables.changed(self._step_of_pass, by_pass=by_pass)])
 
     def _look_after_warmup(self) -> None:
         if self._tensors is not None and self._passes == 2:
@@ -275,10 +279,9 @@ class LoopChecks:
         variables = self._variables
         return nullcontext() if variables is None else variables.accepting_changes(changed)
 
-    def before_next_batch(self) -> None:
+    def before_next_batch(self, undo: Callable[[], None] = lambda: None) -> None:
         self._check_modes()
-        if self._modes_to_restore is not None:
-            self._state.attributes.set_modes(self._modes_to_restore)
+        undo()
         self._after_step.end(None)
         if self._passes and not self._has_begun_watching:
             self._begin_watching()

@@ -76,6 +76,9 @@ class Observer:
         self.on_every_host, self.halting = body.on_every_host, body.halting
         self.linear_edits = probes.edits.declared
 
+        # What the checks know of the script.
+        self.as_in_first_pass, self.may_switch_once = body.as_in_first_pass, body.may_switch_once
+
     def after_joining(self, store: dist.Store, *, has_usual_warmup_batch: bool) -> None:
         """Ends the warm-up. `store` is this host's own."""
         probes, are_on = self._probes, Check.HIDDEN_STATE.is_on and Check.SAME_ON_ALL_HOSTS.is_on
@@ -86,9 +89,8 @@ class Observer:
         self._may_repeat, self._task = task is not self._task, task
         self._body.before_step(task.step - task.unused_steps, last_step)
 
-    def before_pass(self, step: int | None, *, has_joined: bool) -> None:
-        """A warm-up pass has no step."""
-        self._body.begin_body(step, has_joined=has_joined)
+    def before_pass(self, step: int, *, is_warmup: bool, has_joined: bool) -> None:
+        self._body.begin_body(None if is_warmup else step, stands_for=step if has_joined else None)
 
     def _after_accumulation(self, parameter: Tensor) -> None:
         self._body.switches.note_backward()
@@ -145,9 +147,9 @@ class Observer:
             self._body.after_commit(self._taking_long)
         self._body.after_step(is_warmup=is_warmup)
 
-    def after_body(self) -> None:
-        """Call it inside `halting`."""
-        self._body.before_next_batch()
+    def after_body(self, undo: Callable[[], None]) -> None:
+        """Call it inside `halting`. `undo` takes back the modes of a pass that is thrown away."""
+        self._body.before_next_batch(undo)
 
     def expects(self, error: BaseException) -> bool:
         """Hands an error of the body's to the probe that has provoked it, if there is one."""

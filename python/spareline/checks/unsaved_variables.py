@@ -8,7 +8,7 @@ refused, unless the state has it or the script has named it in `host_local`.
 import ast
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import cache, partial
 from itertools import chain, compress, count
 from operator import call, is_not
@@ -253,6 +253,16 @@ class UnsavedVariables:
             self._pending.pop(each, None)
             self._first[each] = each.read()
             accepted.append(each.key)
+
+    @contextmanager
+    def unlatched(self) -> Iterator[None]:
+        """In the block, what passes assign only from some step on is as after the first pass."""
+        with ExitStack() as undo:
+            for each in self._latched & self._first.keys():
+                if not issubclass(type(now := each.read()), Tensor):
+                    undo.callback(each.write, now)
+                    each.write(self._first[each])
+            yield
 
     def _watch(self, variable: Variable, first: object) -> None:
         order, symbols = self._order, variable.symbols

@@ -102,6 +102,8 @@ class Variable:
     is_opaque: bool = False
     #: The tensor whose contents it is, if any.
     tensor: Callable[[], Tensor | None] = lambda: None
+    #: Assigns to it, if it is an entry of a table or a variable of a closure.
+    write: Callable[[object], None] = lambda _: None
 
 
 def is_same(first: object, second: object) -> bool:
@@ -330,7 +332,8 @@ class Search:
         self._watch_globals(table, names - set(code.co_freevars))
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             if name in names and self._is_new(cell):
-                self._watch(Variable(name, partial(_content, cell), {name}))
+                read, write = partial(_content, cell), partial(_fill, cell)
+                self._watch(Variable(name, read, {name}, write=write))
         defaults = function.__defaults__ or ()
         with_defaults = code.co_varnames[code.co_argcount - len(defaults) : code.co_argcount]
         for name, value in zip(with_defaults, defaults, strict=True):
@@ -371,6 +374,8 @@ class Search:
         place = id(table if owner is None else owner)
         for key in sorted(keys):
             self._watch_entry(owner, place, key, partial(table.get, key, MISSING), family)
+            if isinstance(table, dict):
+                self._entries[place, key].write = partial(_assign, table, key)
 
     def _watch_entry(
         self, owner: object, place: int, key: str, read: Callable[[], Any], family: str
@@ -524,6 +529,18 @@ def _mark_of_tensor(alive: Callable[[], Tensor | None]) -> Mark | None:
         return None
     values = repr(now.tolist()) if now.numel() <= _READ_ELEMENTS_MAX else None
     return Mark([torch_compat.count_writes(now), values])
+
+
+def _assign(table: dict[str, object], key: str, value: object) -> None:
+    table[key] = value
+    if value is MISSING:
+        del table[key]
+
+
+def _fill(cell: Any, value: object) -> None:
+    cell.cell_contents = value
+    if value is MISSING:
+        del cell.cell_contents
 
 
 def _content(cell: Any) -> Any:

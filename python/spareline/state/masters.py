@@ -38,6 +38,7 @@ class MasterWeights(nn.Module):
         for module in derived:
             exclude_from_state(module)
         self._link = MasterLink(on_change, on_abort)
+        self._link.derived = derived
 
     def add(
         self, name: str, values: Tensor, gradient: Tensor | None, part: Part | None = None
@@ -99,6 +100,8 @@ class MasterLink:
 
     def __init__(self, on_change: Callable[[], object], on_abort: Callable[[], object]) -> None:
         self._on_change, self._on_abort = on_change, on_abort
+        #: The modules that the script calls.
+        self.derived: tuple[nn.Module, ...] = ()
         self.gradients: dict[Tensor, Tensor] = {}
         #: Tells the exchange.
         self.on_ready: Callable[[list[Tensor]], object] = lambda _: None

@@ -1,7 +1,8 @@
 """Carries out the host's tasks with the user's model and optimizers.
 
 - `loop` runs every pass, and is the place to start. `position` says where it is.
-- `feed` loads the batches, and `link` talks to the host.
+- `entry` gives each pass its step and its `modes`, and in a meeting the `first_values`.
+- `feed` and `extra_batches` load the batches, and `link` talks to the host.
 - `trainer` does the arithmetic, with `update`, `settings`, `metrics`, `floats` and `seed`.
 - `warmup`, `meeting` and `takeover` are the stages that are no part of a usual step.
 - `follow_up`, `evaluation` and `crashes` report on what the script does between two passes.

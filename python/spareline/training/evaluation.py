@@ -38,9 +38,11 @@ class Evaluations:
                 await_sum(self._link.host)
             self.depth += 1
             self._follow_up.is_costly = True
+            modes = trainer.modes.note()
             try:
                 yield
             except BaseException as error:
+                trainer.modes.return_to(modes)
                 self._follow_up.note_failed_block(name, error)
                 if isinstance(error, Exception) and self._follow_up.is_main_group():
                     self._crashes.failed_block = self._crashes.failed_block or name

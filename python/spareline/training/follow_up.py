@@ -129,7 +129,7 @@ class FollowUp:
         """Calls `on_step` again. Code that asks who is the main one sees the state of that step."""
         trainer = self._trainer
         assert trainer.setup.on_step is not None
-        with closing(_Kept(trainer)) as kept:
+        with closing(_Kept(trainer)) as kept, trainer.updating():
             self._kept = kept
             try:
                 trainer.setup.on_step(trainer.commit_of(step, updates))

@@ -3,7 +3,7 @@
 One step, from the top of `Loop.passes`:
 
     _next_pass     takes a `Compute` task, and loads its batch
-    _begin_pass    resets the model, and seeds the generators
+    _begin_pass    resets the model, and goes into the body through `entry`
                    ... the script's forward and backward pass ...
     step           is `run.step`
       _hand_in       gives the host the gradient and the state's digest
@@ -22,14 +22,17 @@ from enum import Enum, auto
 from functools import partial
 from typing import Any
 
+import torch
+
 from spareline import launcher, signals
 from spareline._native import Done, SparelineError, Task, has_caught_sigterm
 from spareline.checks.observer import Observer
 from spareline.connection import ask_to_finish
-from spareline.data.batch import seed_everything
 from spareline.errors import ExitReason, GroupBroken, RunExit, refusal
 from spareline.training.crashes import Crashes, report_bad_batch
+from spareline.training.entry import Entry
 from spareline.training.evaluation import Evaluations
+from spareline.training.extra_batches import ExtraBatches
 from spareline.training.feed import Data, Feed
 from spareline.training.follow_up import FollowUp
 from spareline.training.link import Connect, Link
@@ -67,10 +70,16 @@ class Stage(Enum):
     MEET = auto()
     #: This group does what follows a step whose owner was lost.
     TAKE_OVER = auto()
+    #: The script is about to evaluate a step that it has not computed. A pass of that step first
+    #: sets what the body derives from `run.current_step`.
+    REHEARSE = auto()
     ENDED = auto()
 
 
 class Loop:
+    #: `passes` sets it.
+    _entry: Entry
+
     def __init__(self, trainer: Trainer) -> None:
         self.trainer, setup = trainer, trainer.setup
         self.position = position = Position()
@@ -86,6 +95,7 @@ class Loop:
             taking_long=link.in_user_code,
         )
         self._feed = Feed(trainer, position, link)
+        self._extra = ExtraBatches(trainer, position, link, self._feed)
         self.crashes = Crashes(trainer, position, self._feed.later_loads.refuse_edits)
         self.follow_up = FollowUp(trainer)
         self.evaluations = Evaluations(trainer, link, self.follow_up, self.crashes)
@@ -126,7 +136,7 @@ class Loop:
         for name, number in ("steps", steps), ("epochs", epochs):
             if number is not None and number < 1:
                 raise refusal(f"{name} is {number}", "ask for one or more, or leave it out")
-        self._stage = Stage.WARM_UP
+        self._stage, self._entry = Stage.WARM_UP, Entry(self.trainer, self.position, self.checks)
         try:
             self._feed.open(data, steps, epochs)
             is_finite = self._feed.stream is not None and self._feed.stream.is_finite
@@ -165,7 +175,7 @@ class Loop:
             case Stage.IDLE | Stage.COMPUTE:
                 self._stage = Stage.IDLE
                 return self._begin_task(self._serve())
-            case Stage.DELIVER_COMMIT:
+            case Stage.DELIVER_COMMIT | Stage.REHEARSE:
                 self._end_stage()
             case Stage.RECOMPUTE:
                 assert isinstance(self._task, Task.Compute)
@@ -189,7 +199,7 @@ class Loop:
             case Task.Compute() if self.follow_up.defers(task):
                 self.link.host.answer(Done.Deferred())
             case Task.Compute():
-                return self._compute(task)
+                return self._rehearse_for_evaluation(task) or self._compute(task)
             case Task.Apply():
                 return self._deliver_commit(task)
             case Task.Prepare():
@@ -219,13 +229,12 @@ class Loop:
 
     def _begin_pass(self, this: Pass) -> None:
         position, link = self.position, self.link
-        task = self._task if isinstance(self._task, Task.Compute) else None
+        task = self._task if isinstance(self._task, Task.Compute) and this.in_log else None
         is_split = isinstance(this.batch, list) and self._feed.source.has_microbatches(this.batch)
         self.trainer.begin_pass(task, len(this.batch) if is_split else None)
         self.follow_up.abandon()
-        step = None if this.in_log is None else position.step
-        self.checks.before_pass(step, has_joined=link.connection is not None)
-        seed_everything(this.batch_id.seed if this.seed is None else this.seed)
+        has_joined = link.connection is not None
+        self._entry.begin(this, has_joined=has_joined, is_as_new=self._stage is Stage.MEET)
         position.open_pass, position.may_hold_garbage = this, True
         self.crashes.failed_block = None
         self.crashes.on_device = None if task is None else this.in_log
@@ -239,7 +248,7 @@ class Loop:
                     "the loop went on to the next batch without calling run.step()",
                     "call it once for each batch; to accumulate, split the batch inside the loop",
                 )
-            self.checks.after_body()
+            self.checks.after_body(self._entry.end)
         self.follow_up.end()
 
     def _end_stage(self) -> None:
@@ -249,6 +258,9 @@ class Loop:
     # Inside `run.step`.
 
     def step(self, metrics: Metrics) -> Commit | None:
+        if torch.is_inference_mode_enabled():  # No tensor that is made there can be in the state.
+            with torch.inference_mode(False), torch.no_grad():
+                return self.step(metrics)
         trainer, position = self.trainer, self.position
         # Only the body holds on to the batch from here on.
         batch_id, position.open_pass = position.computed_pass().in_log, None
@@ -257,6 +269,7 @@ class Loop:
         commit, has_committed, self._is_in_step = None, False, True
         metrics = self.shared_evaluation.with_total(metrics)
         try:
+            self._entry.end_pass()
             trainer.overlap.end_pass()
             self._feed.end_pass()
             self.checks.after_pass(position.step)
@@ -264,6 +277,8 @@ class Loop:
             trainer.state.resume_points.sizes.end_pass(is_warmup=batch_id is None)
             match self._stage:
                 case Stage.COMPUTE:
+                    assert batch_id is not None
+                    self._extra.note_sound(position.log_step, batch_id)
                     has_committed = self._hand_in(metrics) and self._await_commit()
                 case Stage.DELIVER_COMMIT:
                     trainer.drop_gradient()
@@ -278,6 +293,7 @@ class Loop:
             trainer.return_to_loop()
         self._is_in_step = False
         self.checks.after_step(is_warmup=batch_id is None, has_committed=has_committed)
+        self._entry.after_step()
         commit = trainer.commit if has_committed else commit
         return commit and self.shared_evaluation.after_commit(commit)
 
@@ -377,7 +393,8 @@ class Loop:
             position.script_step = task.step if task.whole else None
             position.may_hold_garbage = sharding is not None and sharding.collective_update
             self.follow_up.before_update(task)
-            done = self.trainer.serve(task)
+            with self.trainer.updating():
+                done = self.trainer.serve(task)
             if not isinstance(done, Done.Applied):
                 self.follow_up.abandon()
             position.step, position.script_step = computing, position.script_step or outer
@@ -452,7 +469,9 @@ class Loop:
     def _meet(self, task: Task.Rendezvous) -> Pass | None:
         assert self._meeting is not None
         self._stage, self.position.script_step = Stage.MEET, None
-        return self._feed.warmup_pass() if self._meeting.begin(task.members, self._held) else None
+        if not self._meeting.begin(task.members, self._held):
+            return None
+        return self._feed.warmup_pass()._replace(step=1, log_step=1)
 
     def _end_meeting(self) -> None:
         assert self._meeting is not None and isinstance(self._task, Task.Rendezvous)
@@ -464,7 +483,24 @@ class Loop:
     def _take_over(self, step: int, unused_steps: int) -> Pass | None:
         self._stage = Stage.TAKE_OVER
         takes_pass = self._takeover.begin(step, unused_steps, self._held)
-        return self._feed.warmup_pass() if takes_pass else None
+        return self._extra.pass_for(step - unused_steps, step) if takes_pass else None
+
+    def _rehearse_for_evaluation(self, task: Task.Compute) -> Pass | None:
+        updates, sharding = task.step - task.unused_steps - 1, self.trainer.sharding
+        if self._entry.step == updates or not self.shared_evaluation.is_planned_after(updates):
+            return None
+        with suppress(GroupBroken):  # The task then fails at its next collective.
+            is_agreed = sharding is None or sharding.agrees_on(task)
+            if is_agreed and not self.shared_evaluation.is_known(task.step - 1):
+                return self._rehearse(task, updates, task.step - 1)
+        return None
+
+    def _rehearse(self, task: Task, step: int, log_step: int) -> Pass:
+        """The task is begun again afterwards."""
+        this = self._extra.pass_for(step, log_step)
+        self._stage, self._waiting, self.position.script_step = Stage.REHEARSE, task, None
+        self._held.enter_context(self.link.in_user_code(0))
+        return this
 
     def _end_takeover(self) -> None:
         self._end_stage()
@@ -485,6 +521,12 @@ class Loop:
         if end.is_owed and end.is_main_group and self.follow_up.covers_last_step:
             unused = unused if end.final_updates is None else end.step - end.final_updates
             return self._take_over(end.step, unused)
+        updates = end.step - unused if end.final_updates is None else end.final_updates
+        if self._entry.step < updates and self.follow_up.covers_last_step:
+            try:
+                return self._rehearse(end, updates, end.step)
+            except GroupBroken:
+                raise RunExit(ExitReason.NO_FINAL_WEIGHTS) from None
         self._finish(end)
         return None
 
@@ -565,6 +607,9 @@ class Loop:
         elif blamed is not None and blamed.in_log is not None:
             report_bad_batch("the step", blamed.in_log, error)
             return partial(self._discard_pass, Done.Raised())
+        elif blamed is not None and self._stage is Stage.REHEARSE:
+            _log.warning("an extra pass for step %d has raised %r", self.position.step, error)
+            return self._drop_pass
         self.crashes.escaping = error
         return None
 
@@ -587,6 +632,7 @@ class Loop:
     def _drop_pass(self) -> None:
         self.position.open_pass = None
         self.checks.close()
+        self._entry.discard()
         self.trainer.clear()
 
     def _discard_pass(self, answer: Done) -> None:
@@ -596,6 +642,7 @@ class Loop:
         self.checks.close()
         if self.trainer.sharding is not None:
             self.trainer.sharding.discard_pass()
+        self._entry.discard()
         self.trainer.clear()
         if is_unanswered:
             self._feed.later_loads.refuse_edits()

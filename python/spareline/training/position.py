@@ -22,6 +22,9 @@ class Pass(NamedTuple):
     in_log: BatchId | None = None
     #: For the random generators, in place of the batch's own.
     seed: int | None = None
+    #: `Run.current_step` and `Run.current_log_step`, if it stands for another step than the loop's.
+    step: int | None = None
+    log_step: int | None = None
 
 
 @dataclass
@@ -53,13 +56,14 @@ class Position:
         return self.open_pass
 
     @contextmanager
-    def in_step(self, step: int) -> Iterator[None]:
-        """For a batch function that is asked for the batch of another step."""
-        usual, self.step = self.step, step
+    def in_step(self, step: int, log_step: int | None = None) -> Iterator[None]:
+        """For code of the script's that works on another step than the loop."""
+        usual = self.step, self.log_step
+        self.step, self.log_step = step, log_step or self.log_step
         try:
             yield
         finally:
-            self.step = usual
+            self.step, self.log_step = usual
 
     def leave_unless_finished(self, end: Task.End, last_step: int | None) -> None:
         """The code after the loop would take stale or half-trained weights for the result."""

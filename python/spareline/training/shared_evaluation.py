@@ -23,6 +23,7 @@ from spareline._native import Task
 from spareline.connection import await_sum
 from spareline.data.batch import derive_seed, seed_everything
 from spareline.errors import GroupBroken, refusal
+from spareline.parallel.uneven import gathering_for_others
 from spareline.training import totals
 from spareline.training.crashes import Crashes
 from spareline.training.follow_up import FollowUp
@@ -43,7 +44,8 @@ _EVALUATION_BEGINS = -4
 _UNEVEN_AFTER_S = 10.0
 _UNEVEN = (
     "a rank has finished its share of the evaluation, and waits for the others of its group\n"
-    "hint: if the model is sharded, give each share the same number of batches"
+    "hint: if the ranks exchange activations, as under expert parallelism, give each share the "
+    "same number of batches"
 )
 
 _GIVEN_UP = (
@@ -106,7 +108,13 @@ class SharedEvaluation:
             raise refusal(f"every is {every!r}", "pass a number of steps, 1 or more")
         if parts is not None and (type(parts) is not int or not 1 <= parts <= _PARTS_MAX):
             raise refusal(f"parts is {parts!r}", f"pass 1 to {_PARTS_MAX}, or leave it out")
-        self._plan = _Plan(function, every, parts)
+        self._plan = _Plan(partial(self._with_any_length, function), every, parts)
+
+    def _with_any_length(self, function: EvaluateShare, *share: int) -> Mapping[str, Number]:
+        if (group := self._trainer.setup.group) is None:
+            return function(*share)
+        with gathering_for_others(group.router, _waiting_for_ranks):
+            return function(*share)
 
     def after_commit(self, commit: Commit) -> Commit | None:
         """Adds the evaluation if one is due. `None` if this group has dropped out of it."""
@@ -120,10 +128,13 @@ class SharedEvaluation:
             await_sum(self._link.host)
         return replace(commit, evaluation=totals.for_script(total))
 
+    def is_planned_after(self, updates: int) -> bool:
+        return self._plan is not None and updates > 0 and updates % self._plan.every == 0
+
     def before_pass(self, task: Task.Compute) -> bool:
         """Returns whether this group can go on with the task."""
         self._carried, updates = self._nothing, task.step - task.unused_steps - 1
-        if self._plan is None or updates == 0 or updates % self._plan.every:
+        if self._plan is None or not self.is_planned_after(updates):
             return True
         total, has_dropped_out = self._planned_total(self._plan, task.step - 1, updates)
         self._carried = totals.to_carried(total)
@@ -139,7 +150,7 @@ class SharedEvaluation:
         trainer, sharding = self._trainer, self._trainer.sharding
         key = log_step, trainer.known.digest
         try:
-            if self._any_rank(log_step, key not in self._latest):
+            if not self.is_known(log_step):
                 outcome = self._total(_NAME, plan.function, plan.parts, log_step, updates)
                 self._latest = {} if outcome.has_dropped_out else {key: outcome}
         except (GroupBroken, Exception) as error:
@@ -150,6 +161,14 @@ class SharedEvaluation:
             trainer.clear()
             return _DROPPED_OUT
         return self._latest.get(key, _DROPPED_OUT)
+
+    def is_known(self, log_step: int) -> bool:
+        """A new rank takes the outcome that the others of its group have been given."""
+        key = log_step, self._trainer.known.digest
+        if self._any_rank(log_step, key not in self._latest):
+            known = next(filter(None, self._gather(self._latest.get(key))), None)
+            self._latest = {} if known is None else {key: _Outcome(*known)}
+        return key in self._latest
 
     # For `Adapter.share_evaluation`.
 
@@ -209,19 +228,20 @@ class SharedEvaluation:
         # A part must come out the same in any group, whatever that has computed before.
         words = place.run_seed, self._position.step, index, place.rng_stream, "evaluation"
         seed_everything(derive_seed(*words))
-        trainer.setup.model.eval()
+        trainer.modes.eval()
         with trainer.state.buffers.preserved():
             own = totals.figures_of(function(index, parts * place.ranks))
         tokens = [] if trainer.sharding is None else trainer.sharding.token_place()
         by_tokens: dict[str, Figures] = {}
-        for theirs, figures in self._gather_results([str(tokens), own]):
+        with _waiting_for_ranks():
+            results = self._gather([str(tokens), own])
+        for theirs, figures in results:
             by_tokens[theirs] = figures | by_tokens.get(theirs, {})
         return totals.add(by_tokens.values())
 
     @contextmanager
     def _evaluating(self, name: str, updates: int) -> Iterator[None]:
-        trainer, attributes = self._trainer, self._trainer.state.attributes
-        modes = attributes.modes()
+        trainer = self._trainer
         trainer.clear()
         try:
             with (
@@ -229,6 +249,7 @@ class SharedEvaluation:
                 self._link.in_user_code(0),
                 self._position.in_step(updates),
                 trainer.overlap.outside_pass(),
+                trainer.modes.preserved(),
                 torch.no_grad(),
                 torch.autocast(trainer.state.device.type, enabled=False),
             ):
@@ -237,8 +258,6 @@ class SharedEvaluation:
             self._crashes.failed_block = name
             self._follow_up.abandon()  # The other groups may yet get a total to log.
             raise
-        finally:
-            attributes.set_modes(modes)
         trainer.clear()
         if trainer.is_main_group and trainer.setup.rank == 0:
             self._crashes.note_evaluated(name)
@@ -247,14 +266,6 @@ class SharedEvaluation:
         group = self._trainer.setup.group
         return [value] if group is None else group.gather(value)
 
-    def _gather_results(self, value: Any) -> list[Any]:
-        """A rank with a batch more than this one would wait for it in the model's collectives."""
-        (timer := threading.Timer(_UNEVEN_AFTER_S, _warn, [_UNEVEN])).start()
-        try:
-            return self._gather(value)
-        finally:
-            timer.cancel()
-
     def _any_rank(self, log_step: int, flag: bool) -> bool:
         if (group := self._trainer.setup.group) is not None:
             agrees, flag = group.compare([log_step, _EVALUATION_BEGINS], flag)
@@ -262,6 +273,16 @@ class SharedEvaluation:
                 group.router.abort("the ranks were asked for different steps")
                 group.router.check()
         return flag
+
+
+@contextmanager
+def _waiting_for_ranks() -> Iterator[None]:
+    """A rank with a batch more than this one may wait for it in the model's own collectives."""
+    (timer := threading.Timer(_UNEVEN_AFTER_S, _warn, [_UNEVEN])).start()
+    try:
+        yield
+    finally:
+        timer.cancel()
 
 
 @cache

@@ -21,15 +21,15 @@ class Takeover:
     ) -> None:
         self._trainer, self._position, self._link = trainer, position, link
         self._follow_up, self._evaluations = follow_up, evaluations
-        #: The step by its number in the log, and the model's modes before this work.
+        #: The step by its number in the log.
         self._step = 0
-        self._modes: list[bool] = []
         self._commit: Commit | None = None
 
     def begin(self, step: int, unused_steps: int, during_pass: ExitStack) -> bool:
         """Returns whether it takes a pass, which only leads the body to the code after `step`."""
         trainer, position, follow_up = self._trainer, self._position, self._follow_up
-        self._step, self._modes = step, trainer.state.attributes.modes()
+        self._step = step
+        during_pass.enter_context(trainer.modes.preserved())
         owes, owes_hook = follow_up.finished != step, follow_up.may_owe_hook(step)
         position.step, position.log_step = step - unused_steps, step
         trainer.is_main_group = True
@@ -60,7 +60,6 @@ class Takeover:
 
     def end(self) -> bool:
         """Returns whether the work is finished."""
-        self._trainer.state.attributes.set_modes(self._modes)
         return self._follow_up.finished == self._step
 
     def _begin_work(self) -> None:

@@ -8,6 +8,7 @@ from collections.abc import Generator, Mapping
 from contextlib import nullcontext
 from typing import Any
 
+import torch
 from torch import Tensor
 
 from spareline._native import Task
@@ -162,6 +163,7 @@ class WarmUp:
         trainer = self._trainer
         state, sharding, gradients = trainer.state, trainer.sharding, trainer.gradients
         self._checks.after_first_pass()
+        trainer.updates_with_autograd = torch.is_grad_enabled()
         if all(parameter.grad is None for parameter in gradients.parameters):
             raise refusal(
                 "no parameter has a gradient",
@@ -184,6 +186,7 @@ class WarmUp:
         # The pass has loaded libraries, and connected the group's own communicators.
         leave_headroom(state.device, outside_bytes := used_outside_cache(state.device))
         findings = {"buffers": list(unsaved), "metrics": merged, "outside": outside_bytes}
+        findings["autograd"] = trainer.updates_with_autograd
         return findings | {"optimizer_keys": trainer.seed.optimizer_keys, "busy": busy}
 
     def _try_update(self) -> None:
@@ -209,6 +212,7 @@ class WarmUp:
         leave_headroom(state.device, findings["outside"])
         self._trainer.seed.optimizer_keys = findings["optimizer_keys"]
         state.buffers.busy = findings["busy"]
+        self._trainer.updates_with_autograd = findings.get("autograd", True)
         self._fix_bucketing(state.constants.take_changed(findings["buffers"]), findings["metrics"])
 
     def _fix_bucketing(
