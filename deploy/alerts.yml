@@ -42,7 +42,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.run }} is paused: its training data cannot be loaded"
+          summary: "{{ $labels.run }} cannot load its training data"
           runbook: docs/RUNBOOK.md#the-data-cannot-be-loaded
 
       - alert: SparelineStepStuck

@@ -16,7 +16,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import cache
 from typing import Any
 
@@ -27,7 +27,6 @@ Activity = dict[str, Any] | str | None
 
 # A faulty machine shows in Python as one of these. PyTorch's errors are all RuntimeErrors.
 _MAY_BE_MACHINE = (RuntimeError, OSError, MemoryError)
-_TRY_AGAIN = (408, 429, 500, 502, 503, 504)
 _DISK_FAULTS = (errno.EIO, errno.ENOSPC, errno.EROFS, errno.ENODEV, errno.ENXIO)
 _DEVICE_FAULTS = re.compile(
     r"^(CUDA|HIP|cuDNN) (driver )?error(?!.*(device-side assert|out of memory))"
@@ -116,6 +115,20 @@ def in_pass(group: int, batch: int, *, is_caught: bool = False) -> Activity:
     return {"pass": {"group": group, "batch": batch, "is_caught": is_caught}}
 
 
+def in_stream(group: int) -> Activity:
+    return {"stream": {"group": group, "is_caught": True}}
+
+
+@contextmanager
+def seeking(group: int) -> Iterator[None]:
+    """A crash in the block is one of that group's stream, and counts against no batch."""
+    report({"seeking": group})
+    try:
+        yield
+    finally:
+        report({"seeking": None})
+
+
 def after_step(step: int) -> Activity:
     return {"after": step}
 
@@ -138,7 +151,8 @@ def report_error(
     parts = traceback.format_exception(error)[-_TRACEBACK_PARTS_MAX:] if frames else []
     if follows_assert and during != CRASHED and DEVICE_ASSERT not in message:
         message += f" (after a {DEVICE_ASSERT})"
-    if _is_not_the_scripts(error) and not follows_assert:
+    is_in_stream = isinstance(during, dict) and "stream" in during
+    if _is_not_the_scripts(error) and not (follows_assert or is_in_stream):
         during = FAULTED if during and any(map(_is_from_hardware, _causes(error))) else None
     fields = {
         "origin": origin,
@@ -232,22 +246,6 @@ def is_fault_of_a_machine(error: BaseException) -> bool:
     """Whether a device, a disk or a peer has caused it."""
     is_from_a_peer = any(type(it).__module__ == "torch.distributed" for it in _causes(error))
     return is_from_a_peer or any(map(_is_from_hardware, _causes(error)))
-
-
-def is_failure_of_io(error: BaseException) -> bool:
-    """Whether a connection, a server or a disk has failed, which says nothing about the data."""
-    is_cut_off = any(isinstance(it, ConnectionError | TimeoutError) for it in _causes(error))
-    return is_cut_off or any(map(_is_from_a_server, _causes(error))) or is_fault_of_a_machine(error)
-
-
-def _is_from_a_server(error: BaseException) -> bool:
-    """Whether its HTTP status asks for another try. Each client keeps that in another place."""
-    response = getattr(error, "response", None)
-    names = "code", "status", "status_code"
-    statuses = [getattr(each, name, None) for each in (error, response) for name in names]
-    if isinstance(response, dict):
-        statuses.append(response.get("ResponseMetadata", {}).get("HTTPStatusCode"))
-    return any(isinstance(each, int) and each in _TRY_AGAIN for each in statuses)
 
 
 def _is_from_hardware(error: BaseException) -> bool:

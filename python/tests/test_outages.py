@@ -3,12 +3,10 @@
 from collections.abc import Callable
 from contextlib import nullcontext
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 
 from cluster import Cluster
-from spareline import launcher
 from spareline.data.outage import SourceDown, load_or_blame
 from spareline.data.timeout import LoaderTimeout
 
@@ -45,21 +43,6 @@ def test_a_source_that_fails_now_and_then_is_not_taken_for_a_bad_sample():
         load_or_blame(answers(OSError), answers("other", "other", OSError), nullcontext)
 
 
-@pytest.mark.parametrize(("status", "is_outage"), [(503, True), (429, True), (404, False)])
-def test_a_servers_trouble_is_no_bad_sample(status: int, is_outage: bool):
-    forms = [
-        {"code": status},  # urllib and Google's clients
-        {"status": status},  # aiohttp
-        {"response": SimpleNamespace(status_code=status)},  # requests and httpx
-        {"response": {"ResponseMetadata": {"HTTPStatusCode": status}}},  # botocore
-    ]
-    for attributes in forms:
-        error = RuntimeError("the dataset could not be read")
-        error.__cause__ = Exception()
-        vars(error.__cause__).update(attributes)
-        assert launcher.is_failure_of_io(error) == is_outage
-
-
 def begin_outage(cluster: Cluster) -> None:
     (cluster.out / "outage").touch()
     cluster.until("the step was retried often", lambda: cluster.status()["retries"] >= 4)
@@ -74,6 +57,7 @@ def begin_outage(cluster: Cluster) -> None:
         ("cached", "refused", 2, 1),
         ("cached", "key", 2, 1),
         ("cached", "http", 1, 1),
+        ("cached", "key", 1, 1),
         ("sharded", "refused", 2, 2),
     ],
 )

@@ -514,35 +514,6 @@ def test_a_witness_loses_no_batch_while_it_computes_that_of_a_group_on_probation
     check(cluster, 4, 1, lambda index, epoch: build(StreamShard(index, 4, epoch, 0)))
 
 
-_DAMAGED = """
-import sys, torch, spareline
-
-def build(shard):
-    for number in range(99):
-        if (shard.index, number) == (1, 12) and sys.argv[1] == "damaged":
-            raise OSError("the sample cannot be read")
-        yield torch.tensor([shard.index, number / 99])
-
-torch.manual_seed(0)
-model = torch.nn.Linear(2, 1)
-run = spareline.Run(model, torch.optim.SGD(model.parameters()))
-
-def train_step(batch):
-    model(batch).sum().backward()
-    run.step()
-
-run.train(train_step, spareline.Stream(build), steps=30)
-"""
-
-
-def test_a_stream_that_keeps_raising_halts_the_run_and_loses_no_batch(cluster: Cluster):
-    (script := cluster.out / "script.py").write_text(_DAMAGED)
-    cluster.launch("--groups 2 --min-groups 1", script, "damaged")
-    cluster.finish(3)
-    assert "the stream of g1 keeps raising" in cluster.output()
-    assert not cluster.skipped()
-
-
 def test_a_sharded_run_ends_with_its_stream_and_says_what_is_left(cluster: Cluster):
     options = "--groups 2 --hosts-per-group 2 --min-groups 1"
     cluster.launch(options, streams.__file__, cluster.out, "--fsdp", "--epochs=3")

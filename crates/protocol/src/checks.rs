@@ -181,9 +181,7 @@ pub struct Passes {
     pub own: Vec<(GroupId, PassOutcome)>,
     /// The passes that a [`Check`] asked for.
     pub checks: Vec<(GroupId, PassOutcome)>,
-    /// The groups whose streams have raised. No later batch of those could be read after a skip.
-    pub unskippable: Vec<GroupId>,
-    /// The groups whose batches have failed to load, along with others elsewhere in the data.
+    /// The groups whose batches have failed to load, from a stream or along with others.
     pub awaiting_data: Vec<GroupId>,
     /// Whether a stream has ended, so that a pass had a stand-in for its batch. A job with more epochs
     /// would get another gradient.

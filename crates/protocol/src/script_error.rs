@@ -44,6 +44,14 @@ pub enum ScriptActivity {
         /// Whether the process went on, so that the batch can be skipped.
         is_caught: bool,
     },
+    /// It was reading a stream. Any sample on the way to the batch may be the cause, or an outage, so
+    /// this neither skips a batch nor halts the run.
+    Stream {
+        /// The group whose shard it is.
+        group: GroupId,
+        /// Whether the process went on.
+        is_caught: bool,
+    },
     /// It was running code that follows this step, such as an evaluation. The process has ended.
     After(Step),
     /// It has changed something that a new host would lack, and Spareline has refused it for that.

@@ -27,6 +27,17 @@ class SourceDown(Exception):
     """Other batches do not load either. Its cause is their error."""
 
 
+def load_twice(load: Callable[[], Any]) -> Any:
+    """The second try has new workers, so the death of one costs the run no retry."""
+    try:
+        return load()
+    except (SparelineError, EndOfStream):
+        raise
+    except Exception:
+        pass
+    return load()
+
+
 def load_or_blame(
     load: Callable[[], Any],
     load_ahead: Callable[[int], object],
@@ -43,7 +54,7 @@ def load_or_blame(
         with limit():
             try:
                 return load()
-            except (SparelineError, EndOfStream):
+            except SparelineError:
                 raise
             except Exception:
                 pass
@@ -68,7 +79,7 @@ def _load_between_others(load: Callable[[], Any], load_ahead: Callable[[int], ob
         rounds += 1
         try:
             return load()
-        except (SparelineError, EndOfStream):
+        except SparelineError:
             raise
         except Exception:
             if rounds == _ROUNDS_MAX or time.monotonic() > until:

@@ -1,7 +1,7 @@
 """Loads the batch of each pass from the script's source, and tells a stream where the run is."""
 
 import logging
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
@@ -67,6 +67,8 @@ class Feed:
         self._trained: tuple[int, list[BatchId]] = 0, []
         #: The latest step for which this host loaded its own group's batch, and that batch.
         self._own: tuple[int, BatchId] | None = None
+        #: By group, the batch that a stream can give without a seek.
+        self._next_in_streams: dict[int, BatchId] = {}
 
     def open(self, data: Data, steps: int | None, epochs: int | None) -> None:
         """Also finds the run's last step. A stream finds the end of its epochs by reading."""
@@ -188,7 +190,7 @@ class Feed:
     def prepare_stream(self) -> None:
         """Seeks while this host gets ready to join, so that no other group waits for that."""
         if self.stream is not None and (group := self._position.assigned_group) is not None:
-            with self._link.reporting("load_batch"):
+            with self._link.reporting("load_batch"), launcher.seeking(group):
                 self.stream.prepare(self._trainer.batch_id(group, 0))
 
     def pass_on_resume_point(self, task: Task) -> bool:
@@ -285,12 +287,13 @@ class Feed:
                 return source(placed)
 
         try:
+            if stream is not None:
+                with limit():
+                    return self._read_stream(stream, batch_id, read, is_check=is_check)
             if not is_check:
                 return outage.load_or_blame(read, partial(self._load_ahead, placed), limit)
             # The batch's own group finds out whether its source is up.
             with limit():
-                if stream is not None:
-                    return stream.for_check(batch_id, partial(self._borrow, batch_id))
                 return read()
         except EndOfStream:
             from_store.check_stream_goes_on(trainer.earlier_updates, self._position.step)
@@ -299,22 +302,34 @@ class Feed:
         except SparelineError:
             raise
         except outage.SourceDown as down:
-            self._await_source(down.__cause__ or down)
+            self._await_source(down.__cause__ or down, launcher.FAULTED)
         except (LoaderTimeout, Exception) as error:
-            # A cache may serve all that a stream can try instead, and it could not skip anyway.
-            if stream is not None and not is_check and launcher.is_failure_of_io(error):
-                self._await_source(error)
+            # A stream can neither try other batches nor be read past this one.
+            if stream is not None:
+                self._await_source(error, launcher.in_stream(batch_id.group))
             else:
                 report_bad_batch("loading", batch_id, error)
-                self.failure = Done.Raised(can_skip=stream is None)
+                self.failure = Done.Raised()
         if self._needs_no_pass:
             return None
         batch, count = self.warmup_pass().batch, source.count_microbatches(batch_id)
         # In a ramp, this rank must run as many micro-batches as the others.
         return batch if count is None else [copy_of(batch[it % len(batch)]) for it in range(count)]
 
-    def _await_source(self, error: BaseException) -> None:
-        launcher.report_error(error, launcher.FAULTED, is_caught=True)
+    def _read_stream(
+        self, stream: StreamSource, batch_id: BatchId, read: Callable[[], Any], *, is_check: bool
+    ) -> Any:
+        """After a crash every try begins with a seek, so the launcher hears only of those."""
+        reads_on = self._next_in_streams.pop(batch_id.group, None) == batch_id and not is_check
+        with nullcontext() if reads_on else launcher.seeking(batch_id.group):
+            if is_check:
+                return stream.for_check(batch_id, partial(self._borrow, batch_id))
+            batch = outage.load_twice(read)
+        self._next_in_streams[batch_id.group] = batch_id.following()
+        return batch
+
+    def _await_source(self, error: BaseException, during: launcher.Activity) -> None:
+        launcher.report_error(error, during, is_caught=True)
         _log.warning("no batch can be loaded, and the run waits for that: %r", error)
         self.failure = Done.SourceDown()
 

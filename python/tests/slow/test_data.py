@@ -24,10 +24,10 @@ def test_a_skipped_batch_hides_no_step_from_the_main_process(lab: Lab):
 
 def test_a_stream_with_a_bad_sample_loses_no_sound_batch(lab: Lab):
     cluster = start(lab, TWO, script(lab, "own_loop", steps=400, stream=10**6, unreadable=[121]))
-    status = finish(cluster)
-    assert cluster.commits()
-    assert (status, len(cluster.skipped())) in [(0, 1), (3, 0)], cluster.output()
-    assert status == 0 or "keeps raising" in cluster.output()
+    cluster.until("the step was retried often", lambda: cluster.status().get("retries", 0) > 5)
+    assert any("keeps raising" in it for it in cluster.status()["warnings"])
+    cluster.stop()
+    assert cluster.commits() and not cluster.skipped()
 
 
 @pytest.mark.parametrize("epochs", [None, 3])

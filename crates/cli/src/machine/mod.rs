@@ -236,7 +236,7 @@ impl Machine {
                 self.leader.tell(node.name(), &node.machine, node.has_joined_later(), error);
             }
         } else if node.is_host() {
-            self.leader.tell_if_crashed(node.name(), &node.machine, exit);
+            self.leader.tell_if_crashed(node.name(), &node.machine, exit, node.life.seeking);
         }
         // Other hosts of this machine may be saving the model, so the verdict comes later.
         if node.is_leaving || node.is_host() && is_past_end {

@@ -68,6 +68,8 @@ pub(super) struct Life {
     pub has_had_sigterm: bool,
     pub has_left: bool,
     pub is_evaluating: bool,
+    /// The group in whose stream it is seeking.
+    pub seeking: Option<GroupId>,
     pub at_work_at: Option<Instant>,
     pub is_dismissed: bool,
     is_signalled: bool,
@@ -245,6 +247,7 @@ impl Node {
                 Report::Dismissed => self.life.is_dismissed = true,
                 Report::Wrapped(pid) => self.life.script = Pid::from_raw(pid.max(0)),
                 Report::Evaluating(is_in_block) => self.life.is_evaluating = is_in_block,
+                Report::Seeking(group) => self.life.seeking = group,
                 Report::AtWork => self.life.at_work_at = Some(Instant::now()),
                 Report::Left => self.life.has_left = true,
                 Report::Returned => self.life.has_left = false,

@@ -33,6 +33,8 @@ pub enum Report {
     Evaluated(String),
     /// Whether it is in such a block, which is taking a while.
     Evaluating(bool),
+    /// It begins to seek in this group's stream, or has ended that.
+    Seeking(Option<GroupId>),
     /// Its script takes long over one step, but calls modules or moves data.
     AtWork,
     /// A check has found something that the user must see, although the process goes on.
@@ -129,7 +131,13 @@ impl ToLeader {
     }
 
     /// Tells of a process that a fault of its own has ended. A kill says nothing about its batch.
-    pub fn tell_if_crashed(&self, host: &str, machine: &str, exit: ExitStatus) {
+    pub fn tell_if_crashed(
+        &self,
+        host: &str,
+        machine: &str,
+        exit: ExitStatus,
+        seeking: Option<GroupId>,
+    ) {
         let faults = [Signal::SEGV, Signal::BUS, Signal::ILL, Signal::FPE, Signal::ABORT];
         // A shell adds 128 to the signal that has ended its child.
         let signal = exit.signal().or(exit.code().map(|code| code - 128));
@@ -138,7 +146,10 @@ impl ToLeader {
                 origin: "crash".into(),
                 message: exit.to_string(),
                 may_be_machine: true,
-                during: ScriptActivity::Crashed,
+                during: match seeking {
+                    Some(group) => ScriptActivity::Stream { group, is_caught: false },
+                    None => ScriptActivity::Crashed,
+                },
                 block: None,
                 host: host.into(),
                 machine: machine.into(),

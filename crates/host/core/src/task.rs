@@ -38,7 +38,7 @@ pub enum Task {
     /// that no step has to wait for that. Gives `Rendezvous`, `Unreachable` or `Failed`.
     Rendezvous(GroupMembers),
     /// Run the forward and backward pass on one batch, without changing the state. Gives
-    /// `Computed`, `Raised`, `Unskippable`, `SourceDown`, `Deferred` or `Failed`.
+    /// `Computed`, `Raised`, `SourceDown`, `Deferred` or `Failed`.
     ///
     /// `step` less `unused_steps` is the number of the update, which differs after a rewind and in a
     /// run that continues another.
@@ -135,9 +135,7 @@ pub enum Done {
     },
     /// Loading or computing the batch raised an exception. The other ranks were not left waiting.
     Raised,
-    /// Like `Raised`, from a stream, which cannot be read past this batch.
-    Unskippable,
-    /// Like `Raised`, but other batches do not load either, so this one is not at fault.
+    /// Like `Raised`, but other batches do not load either, or it is a stream's. It is never skipped.
     SourceDown,
     /// The script begins no pass until the owner of the step before has finished. It then gets the
     /// task again.

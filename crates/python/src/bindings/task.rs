@@ -138,10 +138,7 @@ pub enum Done {
         stop_asked_in: Option<u64>,
         samples: u64,
     },
-    #[pyo3(constructor = (can_skip = true))]
-    Raised {
-        can_skip: bool,
-    },
+    Raised {},
     SourceDown {},
     Exchanged {
         total: Bytes,
@@ -421,8 +418,7 @@ impl From<Done> for host::Done {
                     stop_asked_in,
                 }
             }
-            Done::Raised { can_skip: true } => Self::Raised,
-            Done::Raised { can_skip: false } => Self::Unskippable,
+            Done::Raised {} => Self::Raised,
             Done::SourceDown {} => Self::SourceDown,
             Done::Exchanged { total, norm_squared, is_partial } => {
                 Self::Exchanged(host::Reduced { sum: total.0, is_partial, norm_squared })

@@ -96,7 +96,13 @@ impl Leader {
         warnings.extend(failed_loads::warning(view));
         warnings.extend(review::warning(run_state));
         warnings.extend(self.job.warning(run_state));
+        warnings.extend(self.verification.stuck_stream(run_state));
         warnings
+    }
+
+    /// Whether some group's stream cannot be read on. The other groups may be training.
+    pub fn has_stuck_stream(&self, run_state: &RunState) -> bool {
+        self.verification.stuck_stream(run_state).is_some()
     }
 
     /// Checks what must hold between any two events. The error is the first rule that does not.

@@ -14,7 +14,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{GlobalBatch, GroupId, GroupSet, Part, StandIn, Step, StepSize};
+use spareline_protocol::{GlobalBatch, GroupId, GroupSet, Part, Rank, StandIn, Step, StepSize};
 
 use super::{RunState, deal::Deal};
 
@@ -23,6 +23,11 @@ impl RunState {
     /// group then saves no pass, and keeps no batch out.
     pub fn are_batches_fixed(&self) -> bool {
         self.spec.global_batch != GlobalBatch::Elastic || self.position < self.committed()
+    }
+
+    /// Whether a group's batch can be loaded only by reading through those before it.
+    pub fn reads_a_stream(&self) -> bool {
+        self.settings(Rank(0)).is_some_and(|it| it.fixed_data_source.is_some())
     }
 
     /// See [`spareline_protocol::Round::stand_ins`].

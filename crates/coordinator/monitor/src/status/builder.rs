@@ -122,6 +122,9 @@ impl StatusBuilder<'_> {
                 .unwrap_or_else(|| of_run(&status, run_state)),
             _ => self.of_coordinators(&status, replica.as_ref()),
         };
+        // This may keep only one group out, so it does not decide the state.
+        let leader = coordinator.and_then(Coordinator::leader).zip(run_state);
+        status.awaits_data |= leader.is_some_and(|(it, run_state)| it.has_stuck_stream(run_state));
         status.is_success = status.state == State::Stopped
             && status.checkpoints.shortfall(status.step).is_none()
             && status.script_error.as_ref().or(status.end.trouble()).is_none()
@@ -458,7 +461,10 @@ fn of_run(status: &Status, run_state: &RunState) -> Diagnosis {
                 "step {} waits, because its data cannot be loaded",
                 run_state.position().next()
             ),
-            Some("bring the data's storage back, and the run goes on by itself".into()),
+            Some(
+                "bring the data's storage back or repair the stream, and the run goes on by itself"
+                    .into(),
+            ),
         ),
         Phase::Training if status.participants.len() == groups as usize => (
             State::Training,

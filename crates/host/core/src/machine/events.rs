@@ -412,14 +412,7 @@ impl Host {
         let progress = self.activity.on_task_finished(
             now,
             !is_cancelled
-                && !matches!(
-                    done,
-                    Done::Failed
-                        | Done::Raised
-                        | Done::Unskippable
-                        | Done::SourceDown
-                        | Done::Deferred
-                ),
+                && !matches!(done, Done::Failed | Done::Raised | Done::SourceDown | Done::Deferred),
         );
         self.step.charge(task.job, &progress);
         if let Err(reason) = self.on_answer(now, task, done) {
@@ -527,9 +520,6 @@ impl Host {
             }
             (Job::Compute(_, group, purpose), Done::Raised) => {
                 self.step.on_outcome(group, purpose, PassOutcome::Raised)
-            }
-            (Job::Compute(_, group, purpose), Done::Unskippable) => {
-                self.step.on_unskippable(group, purpose)
             }
             (Job::Compute(_, group, purpose), Done::SourceDown) => {
                 self.step.on_source_down(group, purpose)

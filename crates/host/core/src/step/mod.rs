@@ -209,11 +209,6 @@ impl CurrentStep {
         self.gradients.iter_mut().for_each(|it| it.passes.losses.push((group, loss)));
     }
 
-    pub fn on_unskippable(&mut self, group: GroupId, purpose: Purpose) {
-        self.on_outcome(group, purpose, PassOutcome::Raised);
-        self.gradients.iter_mut().for_each(|it| it.passes.unskippable.push(group));
-    }
-
     pub fn on_source_down(&mut self, group: GroupId, purpose: Purpose) {
         self.on_outcome(group, purpose, PassOutcome::Raised);
         self.gradients.iter_mut().for_each(|it| it.passes.awaiting_data.push(group));

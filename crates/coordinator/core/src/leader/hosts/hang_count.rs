@@ -21,6 +21,7 @@ impl Hangs {
         let timeouts = &run_state.spec().timeouts;
         self.is_open |= fault.cause == Cause::Hung
             && !matches!(phase, HostPhase::Idle | HostPhase::Resync | HostPhase::Rendezvous)
+            && !(phase == HostPhase::LoadBatch && run_state.reads_a_stream())
             && limit >= timeouts.outage.min(timeouts.no_peers)
             && !run_state.phase().is_working();
     }

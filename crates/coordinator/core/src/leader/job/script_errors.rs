@@ -86,7 +86,9 @@ impl ScriptErrors {
                 (run_state.committed(), Some((group, batch)))
             }
             ScriptActivity::After(step) | ScriptActivity::GaveUp(step) => (step, None),
-            ScriptActivity::Crashed | ScriptActivity::Faulted => return None,
+            ScriptActivity::Crashed | ScriptActivity::Faulted | ScriptActivity::Stream { .. } => {
+                return None;
+            }
             ScriptActivity::Refused => {
                 let (cause, hint) = error.message.split_once("\n\nhint: ")?;
                 return Some(Refusal::bad_script(format!("on {}, {cause}", error.host), hint));

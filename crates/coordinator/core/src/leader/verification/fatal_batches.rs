@@ -230,7 +230,10 @@ impl FatalBatches {
     /// Call this before hung processes are killed.
     pub fn note_hangs(&mut self, view: View) {
         let hangs = |&host: &HostId| {
-            view.hangs_in_a_pass(host) && view.session(host).report.activity.waits_for.is_none()
+            let activity = view.session(host).report.activity;
+            let is_in_stream =
+                activity.phase == HostPhase::LoadBatch && view.run_state.reads_a_stream();
+            view.hangs_in_a_pass(host) && activity.waits_for.is_none() && !is_in_stream
         };
         for host in Vec::from_iter(self.fenced.keys().copied().filter(hangs)) {
             self.count_fenced(view.run_state, host, Failure::Hang);

@@ -2,6 +2,7 @@
 //!
 //! - `review` has doubtful and sampled batches computed again, and tells bad machines from bad data.
 //! - `fatal_batches` finds the batches that end every host that computes them.
+//! - `streams` names the streams that cannot be read on.
 //! - `replays` compares a replay with the log.
 //! - `states` acts on a vote on the hosts' states, and `last_vote` holds one where no step follows.
 
@@ -10,6 +11,7 @@ pub(super) mod last_vote;
 pub(super) mod replays;
 pub(super) mod review;
 pub(super) mod states;
+mod streams;
 
 use std::time::Duration;
 
@@ -20,6 +22,7 @@ use spareline_protocol::{
 use self::{
     fatal_batches::FatalBatches,
     review::{Need, StepResults},
+    streams::StuckStreams,
 };
 use super::{
     View,
@@ -37,6 +40,7 @@ const SAMPLE_COST_MAX: f64 = 200.0;
 
 pub(super) struct Verification {
     fatal_batches: FatalBatches,
+    streams: StuckStreams,
     /// How many steps' time the last sampled step cost beyond its own.
     sample_cost: f64,
     /// The state that `last_vote` was last asked about, and since when.
@@ -117,6 +121,7 @@ impl Verification {
     pub fn new(run_state: &RunState) -> Self {
         Self {
             fatal_batches: FatalBatches::new(run_state),
+            streams: StuckStreams::default(),
             sample_cost: SAMPLE_COST_GUESS,
             last_vote_began: None,
         }
@@ -169,6 +174,7 @@ impl Verification {
     /// The entry that is about to be proposed has these faults.
     pub fn note_faults(&mut self, view: View, faults: &[Fault]) {
         self.fatal_batches.note_faults(view, faults);
+        self.streams.note_faults(view, faults);
     }
 
     pub fn note_hangs(&mut self, view: View) {
@@ -177,6 +183,12 @@ impl Verification {
 
     pub fn note_error(&mut self, run_state: &RunState, error: &ScriptError) {
         self.fatal_batches.note(run_state, error);
+        self.streams.note(run_state, error);
+    }
+
+    /// Names one of the streams that cannot be read on.
+    pub fn stuck_stream(&self, run_state: &RunState) -> Option<String> {
+        self.streams.warnings(run_state).next()
     }
 
     pub fn on_applied(&mut self, run_state: &RunState, changes: &[Change]) {

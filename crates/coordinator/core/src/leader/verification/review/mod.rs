@@ -139,7 +139,10 @@ impl<'a> Verdicts<'a> {
         let batches = step.batches.iter().map(|it| (it, Verdict::of(view, step, it, &repeats)));
         let batches = batches.map(|(batch, verdict)| match verdict {
             // Another machine that cannot load it either says nothing against the batch.
-            Verdict::BadBatch(_) | Verdict::Unproven { .. } if is_source_down(view, batch) => {
+            Verdict::BadBatch(_) | Verdict::Unproven { .. }
+                if batch.own().norm().is_none()
+                    && batch.results.iter().any(|it| cannot_load(view, it.by, batch)) =>
+            {
                 (batch, Verdict::Unusable)
             }
             // The data may have come back since the host tried.
@@ -187,8 +190,7 @@ impl<'a> Verdicts<'a> {
             spent + (run_state.reviews().deferred.len() + skips.len()) as u64 <= budget;
         let is_possible = membership.participants.len() >= view.quorum()
             && keeps_a_checker(view, &membership.participants)
-            && !run_state.are_batches_fixed()
-            && skips.iter().all(|it| can_skip(view, it.check.of));
+            && !run_state.are_batches_fixed();
         (!skips.is_empty() && is_affordable && is_possible && !self.must_retry()).then(|| {
             let review = Review::Defer(skips);
             Entry::Review { generation: run_state.generation(), review, membership }
@@ -453,10 +455,14 @@ fn retry(view: View, verdicts: &Verdicts) -> Need {
     Need::Entry(Box::new(Entry::Review { generation, review, membership }))
 }
 
-/// Whether the batch has failed to load on a host that cannot load others either.
 fn is_source_down(view: View, batch: &Batch) -> bool {
-    let mut passes = view.members(batch.own().by).filter_map(|host| view.passes(host));
-    batch.own().has_raised() && passes.any(|it| it.awaiting_data.contains(&batch.part.group))
+    batch.own().has_raised() && cannot_load(view, batch.own().by, batch)
+}
+
+/// Whether the batch has failed to load in this group, which cannot load others either.
+fn cannot_load(view: View, group: GroupId, batch: &Batch) -> bool {
+    let mut passes = view.members(group).filter_map(|host| view.passes(host));
+    passes.any(|it| it.awaiting_data.contains(&batch.part.group))
 }
 
 /// Skips every batch of the step if its loss or its gradient norm is beyond the run's policy.
@@ -519,12 +525,6 @@ fn skip(view: View, skips: Vec<(GroupId, SkipReason)>) -> Entry {
     } else if view.run_state.has_pieces() {
         // A retry has whole batches, and so shows which one it is.
         return entry(view, Review::Retry, &[]);
-    } else if let Some((group, _)) = skips.iter().find(|(group, _)| !can_skip(view, *group)) {
-        Refusal::new(
-            format!("the stream of {group} keeps raising at step {step}, and cannot be read on"),
-            "this batch was not skipped, and the hosts' logs have the exception. Repair the sample, or \
-             catch the error in the dataset and leave that sample out, and then resume the run",
-        )
     } else if spent + skips.len() as u64 > budget {
         Refusal::new(
             format!(
@@ -540,12 +540,6 @@ fn skip(view: View, skips: Vec<(GroupId, SkipReason)>) -> Entry {
         return entry(view, Review::Skip(skips), &[]);
     };
     Entry::End(Ending::Failed(refusal.of_kind(RefusalKind::BadData)))
-}
-
-/// Skipping a batch that a stream cannot get past would only lose the good batches behind it.
-fn can_skip(view: View, group: GroupId) -> bool {
-    let mut passes = view.workers().filter_map(|(_, host)| view.passes(host));
-    !passes.any(|it| it.unskippable.contains(&group))
 }
 
 /// Samples the step, if it is time for that. A step that is too late for the first check of new

@@ -1,0 +1,36 @@
+"""A sample that cannot be decoded costs no sound batch."""
+
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster
+
+SCRIPT = Path(__file__).with_name("bad_sample_script.py")
+OPTIONS = "--groups 2 --spares 1 --coordinators 1"
+
+
+def get_past_it(cluster: Cluster) -> None:
+    cluster.until("g1 was past it", lambda: sum(1 in it for it in cluster.commits().values()) > 22)
+    cluster.stop()
+
+
+def test_a_crash_of_a_loaders_worker_counts_against_the_batch_that_it_prefetched(cluster: Cluster):
+    cluster.launch(OPTIONS, SCRIPT, cluster.out, "workers", "crash")
+    get_past_it(cluster)
+    assert list(cluster.skipped()) == [(1, 20)]
+
+
+@pytest.mark.parametrize("how", ["raise", "crash"])
+def test_a_stream_waits_for_the_repair_of_a_sample(cluster: Cluster, how: str):
+    def has_failed_often() -> bool:
+        return cluster.output().count("is restarted") > 3 or cluster.status().get("retries", 0) > 3
+
+    cluster.launch(OPTIONS, SCRIPT, cluster.out, "stream", how)
+    cluster.until("it had failed often", has_failed_often)
+    status = cluster.status()
+    assert status["awaits_data"]
+    assert any("batch 20, the stream of g1" in it for it in status["warnings"])
+    (cluster.out / "repaired").touch()
+    get_past_it(cluster)
+    assert not cluster.skipped()
