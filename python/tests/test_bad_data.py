@@ -194,16 +194,14 @@ def test_such_batches_are_skipped_among_two_groups(
     cluster.command("audit", cluster.dir)
 
 
-@pytest.mark.parametrize(("late_max_s", "skipped"), [(20, set()), (2, {(1, 5)})])
-def test_a_batch_that_is_late_on_every_host_keeps_no_group_out(
-    cluster: Cluster, late_max_s: int, skipped: set[tuple[int, int]]
-):
-    """It takes 5 s, so it is trained on unless that is beyond `late_max_s`."""
+@pytest.mark.parametrize("late_max_s", [20, 2])
+def test_a_batch_that_is_late_on_every_host_keeps_no_group_out(cluster: Cluster, late_max_s: int):
+    """It takes 5 s, and is trained on even if that is beyond `late_max_s`."""
     options = f"--groups 2 --min-groups 1 --spares 0 --set timeouts.late_max_s={late_max_s}"
     cluster.launch(options, SCRIPT.with_name("fatal_batch_script.py"), "cpu", "late")
     cluster.until("g1 was past it", lambda: sum(1 in it for it in cluster.commits().values()) > 5)
     cluster.stop()
-    assert cluster.skipped().keys() == skipped
+    assert not cluster.skipped()
     cluster.command("audit", cluster.dir)
 
 

@@ -103,7 +103,8 @@ fn a_batch_that_never_ends_is_skipped_before_it_has_taken_every_group() {
     for mode in [Constant, Balanced] {
         let mut world = start(mode, 8);
         world.lengthen(GroupId(1), 1, FOR_GOOD);
-        assert!(commits(&mut world, 3, 120.0), "{mode:?}");
+        // Shorter tries cannot tell it from a long batch. Two machines each give it `load_batch_s`.
+        assert!(commits(&mut world, 3, 120.0 + 2.0 * 300.0), "{mode:?}");
         let run_state = world.run_state().unwrap();
         assert_eq!(run_state.steps().skipped().len(), 1);
         assert!(run_state.participants().len() >= 5);

@@ -236,17 +236,34 @@ fn a_hang_in_the_second_try_of_a_long_batch_costs_under_30_s() {
 }
 
 #[test]
-fn a_batch_that_overruns_late_max_on_two_machines_is_skipped() {
-    for (has_collectives, spares) in [(false, 1), (true, 1), (false, 0)] {
-        let mut shape = Shape { has_collectives, spares_per_domain: spares, ..Shape::plain(4, 1) };
-        shape.spec.min_groups = 2;
-        let mut world = at_step(shape, 0, 10);
-        world.lengthen(G1, 1, secs(40));
-        assert!(longest_gap(&mut world, 300) < secs(30));
-        let run_state = world.run_state().unwrap();
-        assert_eq!((run_state.steps().skipped().len(), run_state.participants().len()), (1, 4));
-        assert_eq!(failures(&world), 0);
+fn a_batch_that_overruns_late_max_is_trained_on_unless_it_hangs() {
+    let kinds = [(false, 1), (true, 1), (false, 0)];
+    let lengths = [(1, 40, 0), (1, 250, 0), (30, 30, 0), (1, 100_000, 1)];
+    for (has_collectives, spares) in kinds {
+        // The simulator does not end a process for its batch, so such a pass must be called off.
+        for (pass, extra, skips) in lengths.into_iter().filter(|it| has_collectives || it.2 == 0) {
+            let mut shape = Shape {
+                has_collectives,
+                spares_per_domain: spares,
+                ..Shape::plain(4, 1 + u32::from(has_collectives))
+            };
+            (shape.spec.min_groups, shape.compute_time) = (2, secs(pass));
+            let mut world = at_step(shape, 0, 10);
+            world.lengthen(G1, 1, secs(extra));
+            let row = format!("{has_collectives}, {spares}, {pass} s and {extra} s");
+            assert_eq!(world.run_until(secs(3000), |it| batches(it, G1) > 20), Ok(true), "{row}");
+            let run_state = world.run_state().unwrap();
+            assert_eq!(run_state.steps().skipped().len(), skips, "{row}");
+            assert_eq!((run_state.participants().len(), failures(&world)), (4, 0), "{row}");
+        }
     }
+}
+
+#[test]
+fn a_batch_whose_passes_never_end_stalls_no_step_for_30_s() {
+    let mut world = four_groups(false);
+    world.lengthen(G1, 1, secs(100_000));
+    assert!(longest_gap(&mut world, 200) < secs(30));
 }
 
 #[test]

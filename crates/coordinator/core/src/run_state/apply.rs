@@ -317,6 +317,9 @@ impl RunState {
         } else {
             out.push(Change::Replayed { step });
         }
+        for pass in self.reviews.late_batches.of_long_batches(&batches) {
+            self.assignments.forgive(pass.fault.host, pass.later_faults);
+        }
         self.reviews.late_batches.settle(|it| batches.contains(it) || it.0 >= self.spec.groups);
         for (group, absences) in (0..).map(GroupId).zip(&mut self.absences) {
             *absences += u64::from(!batches.contains(group));
@@ -497,6 +500,7 @@ impl RunState {
             self.assignments.named(&identity.name).map(|it| self.assignments.host(it).clone());
         let host = self.assignments.join(identity, self.script_version(), self.log_id.index);
         out.push(Change::Joined(host));
+        self.reviews.late_batches.note_new_process(host);
         self.assignments.set_untried(host, self.has_begun_training());
         // Hosts that cannot read the run's origin exit, perhaps before they have verified any shard.
         // So when one comes back, the leader chooses again what to restore.

@@ -22,6 +22,7 @@ use crate::{
 };
 
 const TRIES_MAX: u32 = 4;
+const STEPS_OF_A_HANG: u32 = 10;
 /// Each try gets this many times as long as the one before.
 const RETRY_FACTOR: u32 = 4;
 /// For this long after a hang, every step gets the time of a second try. Slow work tends to recur.
@@ -41,12 +42,17 @@ impl View<'_> {
         if activity.is_at_work { limit.max(self.timeouts().user_code) } else { limit }
     }
 
+    /// A pass that takes longer than this hangs. Any other is only long.
+    pub(crate) fn hang_limit(&self, host: HostId) -> Duration {
+        let limit = self.timeouts().load_batch.max(self.timing().step.get() * STEPS_OF_A_HANG);
+        self.unless_at_work(self.session(host).report.activity, limit)
+    }
+
     /// Whether it is still in a pass that was called off long ago. One that compiles would have ended.
     pub(crate) fn hangs_in_a_pass(&self, host: HostId) -> bool {
         let activity = self.session(host).report.activity;
-        let limit = self.unless_at_work(activity, self.timeouts().load_batch);
         matches!(activity.phase, HostPhase::Compute | HostPhase::LoadBatch)
-            && activity.cancelled_for.is_some_and(|it| it > limit)
+            && activity.cancelled_for.is_some_and(|it| it > self.hang_limit(host))
             && self.is_alive(host)
     }
 

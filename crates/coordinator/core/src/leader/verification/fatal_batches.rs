@@ -11,8 +11,8 @@
 //! passed a trial on the other's batch. If nothing settles it and nothing commits, the run halts.
 //!
 //! A crash or a hang names no batch. It counts for the one that the host had yet to finish when its
-//! group was fenced. A pass hangs if it is still running `load_batch_s` after that, or if it overruns
-//! `late_max_s` on hosts that have been late with the batch before, and so have compiled for it.
+//! group was fenced. A pass hangs if it is still running `load_batch_s` after that, or if a further
+//! try at a late batch has had that long. A pass that is merely late counts for nothing here.
 //!
 //! If the global batch does not shrink, a stand-in tries the batch at once, and its failure counts too.
 //!
@@ -34,7 +34,7 @@ use crate::{
         faults::detector::{Severity, Suspicion},
     },
     placement::Move,
-    run_state::{Cause, Change, Entry, Fault, Membership, Phase, Review, Role, RunState},
+    run_state::{Cause, Change, Entry, Evidence, Fault, Membership, Phase, Review, Role, RunState},
 };
 
 /// So many teams must crash or hang on a batch while nothing commits.
@@ -215,12 +215,11 @@ impl FatalBatches {
             if self.crashed.contains(&host) {
                 self.count_fenced(run_state, host, Failure::Crash);
             }
-            let earlier = run_state.late_batches().passes(of);
-            if fault.is_late_pass()
-                && earlier.iter().any(|it| of != group || view.group(it.fault.host) == Some(group))
-            {
+            let has_hung = matches!(fault.evidence, Evidence::Overdue { observed, .. }
+                if observed > view.hang_limit(host));
+            if fault.is_late_pass() && has_hung && !run_state.late_batches().passes(of).is_empty() {
                 self.count_fenced(run_state, host, Failure::Hang);
-                // These hosts have had their second try, so others get the next.
+                // These hosts have had all the time that a pass gets, so others get the next try.
                 let fatal = self.fatal.get_mut(&of).filter(|it| it.failure == Failure::Hang);
                 fatal.into_iter().for_each(|it| it.recurs = true);
             }

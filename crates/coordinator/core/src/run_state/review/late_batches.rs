@@ -6,8 +6,9 @@
 //! - Its group returns by a trial on another group's batch, under the usual deadline. A slow or hung
 //!   host is late with that one too.
 //! - The late batch then gets `late_max_s`. If it is done in the usual time, it was not the cause.
+//! - Each late pass that comes to an end gets the next try more time, until the batch is trained.
 //!
-//! A batch that overruns `late_max_s` is left to the leader's `fatal_batches`.
+//! A batch whose passes hang is left to the leader's `fatal_batches`.
 
 use std::collections::BTreeMap;
 
@@ -27,6 +28,9 @@ pub struct LatePass {
     pub fault: Fault,
     /// How many faults have been counted against the host since.
     pub later_faults: u32,
+    /// The latest deadline that the host's present process has missed with the batch.
+    #[serde(default)]
+    pub latest: Option<Evidence>,
 }
 
 impl LateBatches {
@@ -65,13 +69,38 @@ impl LateBatches {
             && (is_own || !self.has_been_late(fault.host));
         if is_excused {
             for &of in batches {
-                self.0.entry(of).or_default().push(LatePass { fault, later_faults: 0 });
+                self.0.entry(of).or_default().push(LatePass {
+                    fault,
+                    later_faults: 0,
+                    latest: None,
+                });
             }
         } else {
             let passes = self.0.values_mut().flatten().filter(|it| it.fault.host == fault.host);
             passes.for_each(|it| it.later_faults += 1);
         }
+        if fault.is_late_pass() {
+            let passes = self.0.iter_mut().filter(|it| batches.contains(it.0)).flat_map(|it| it.1);
+            for pass in passes.filter(|it| it.fault.host == fault.host) {
+                pass.latest = Some(fault.evidence);
+            }
+        }
         is_excused
+    }
+
+    /// A pass that went with its process might never have ended.
+    pub(crate) fn note_new_process(&mut self, host: HostId) {
+        let passes = self.0.values_mut().flatten().filter(|it| it.fault.host == host);
+        passes.for_each(|it| it.latest = None);
+    }
+
+    /// The passes over those of these groups' batches that have been late more than once.
+    pub(crate) fn of_long_batches(&self, groups: &GroupSet) -> impl Iterator<Item = &LatePass> {
+        let is_repeated = |it: &LatePass| it.latest.is_some_and(|last| last != it.fault.evidence);
+        let long = self.0.iter().filter(move |it| {
+            groups.contains(*it.0) && (it.1.len() > 1 || it.1.iter().any(is_repeated))
+        });
+        long.flat_map(|it| it.1)
     }
 
     /// Forgets the batches of the groups that pass the test, and returns their passes.

@@ -165,6 +165,7 @@ pub(super) fn check_standstill(view: View, out: &mut Vec<Suspicion>) {
     let deadline = |host| {
         let activity = view.activity(host);
         let limit = time_alone(view, activity).filter(|_| view.is_alive(host))?;
+        let limit = limit + view.time_for_long_batch(host).unwrap_or_default();
         Some(Deadline { host, activity, limit, peers_took: None })
     };
     let hung = |it: Deadline| it.suspicion(Severity::Failed, Cause::Hung, 0);

@@ -13,8 +13,28 @@ use crate::{
 
 /// A pass of up to so many steps keeps its slot, which saves a spare's resync.
 const STEPS_BEFORE_TAKEOVER: u32 = 2;
+/// The next try at a long batch gets this many times the excess that was too little.
+const RETRY_FACTOR: u32 = 4;
 
 impl View<'_> {
+    /// How long this participant's pass may take, if earlier ones over its batch were late and have
+    /// come to an end. One that is still running may be a hang, which must not stall the run for longer.
+    pub(super) fn time_for_long_batch(&self, host: HostId) -> Option<Duration> {
+        let (late, usual) = (self.run_state.late_batches(), self.timing().slowest.get());
+        let group =
+            self.group(host).filter(|&it| self.participates(host) && self.has_late_batch(it))?;
+        let batches = self.run_state.batches_in_hand(group).into_iter().chain([group]);
+        let ended = batches.flat_map(|of| late.passes(of)).filter(|it| {
+            self.is_alive(it.fault.host) && self.activity(it.fault.host).cancelled_for.is_none()
+        });
+        let times = ended.filter_map(|it| {
+            let Evidence::Overdue { observed, peers_took, .. } = it.latest? else { return None };
+            let usual = peers_took.unwrap_or(usual).min(usual);
+            Some(usual + observed.saturating_sub(usual) * RETRY_FACTOR)
+        });
+        Some(times.max()?.min(self.hang_limit(host)))
+    }
+
     /// Whether the group works on a batch that has been late, as its own or in a check.
     pub(super) fn has_late_batch(&self, group: GroupId) -> bool {
         let late = self.run_state.late_batches();
@@ -106,7 +126,7 @@ impl View<'_> {
     }
 
     /// How long an evicted host may stay in a pass that may only be long, before it is blamed. Most
-    /// passes cannot be interrupted. After a batch's first overrun, `fatal_batches` moves the slots.
+    /// passes cannot be interrupted. After a batch's first overrun, it gets the time of a hang.
     pub(super) fn time_to_end_late_pass(&self, host: HostId) -> Option<Duration> {
         let (assignments, group) = (self.run_state.assignments(), self.group(host)?);
         // A restore calls off every pass, late or not.
@@ -176,7 +196,7 @@ pub fn blame_hiccups(view: View, votes: &Votes, membership: &mut Membership) -> 
         // If the global batch does not shrink, any group may have had this batch, or a piece of it.
         let workers = contributors.iter().filter(|&it| it == of || run_state.are_batches_fixed());
         let Some(took) = workers.filter_map(longest_pass).max() else { continue };
-        for &LatePass { fault, later_faults } in run_state.late_batches().passes(of) {
+        for &LatePass { fault, later_faults, .. } in run_state.late_batches().passes(of) {
             let Evidence::Overdue { limit, peers_took, .. } = fault.evidence else { continue };
             if later_faults > 0 || took > (limit + peers_took.unwrap_or(limit).min(limit)) / 2 {
                 continue;

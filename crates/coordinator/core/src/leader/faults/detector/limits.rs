@@ -96,7 +96,8 @@ impl Limit {
                 // A slow update and a slow pass together must also stay within the longest margin.
                 let update = activity.times.get(HostPhase::Update).unwrap_or_default();
                 let margin = margin.saturating_sub(update).max(margin.min(timeouts.late_max / 4));
-                Self { time: base + margin.max(timeouts.late_min), peers_took: pass }
+                let long = view.time_for_long_batch(host).unwrap_or_default();
+                Self { time: long.max(base + margin.max(timeouts.late_min)), peers_took: pass }
             }
             HostPhase::Idle | HostPhase::Resync | HostPhase::Reduce => Self::fixed(step + margin),
             HostPhase::Snapshot => {
