@@ -72,6 +72,7 @@ class Link:
             trainer.gradients.bucketing.summed_bytes,
             optimizer_state,
             trainer.state.describe_inventory(),
+            source.ends_with_epochs,
         )
         host.after_each_snapshot(self.snapshots.end)
         host.serve_snapshots(self.snapshots.view)

@@ -302,6 +302,7 @@ impl Host {
         self.progress.note_work(std::time::Duration::from_secs(lasting_s.into()));
     }
 
+    #[expect(clippy::too_many_arguments, reason = "they are the fields of `Settings`")]
     fn report_settings(
         &self,
         rank: u32,
@@ -310,6 +311,7 @@ impl Host {
         sum_bytes: u64,
         optimizer_state: Vec<(String, Vec<String>)>,
         inventory: (u64, std::collections::BTreeMap<String, u64>),
+        counts_epochs: bool,
     ) -> PyResult<()> {
         let (order, unsaved) = inventory;
         let inventory = Some(spareline_protocol::ModelInventory { order, unsaved });
@@ -319,6 +321,7 @@ impl Host {
             sum_bytes,
             optimizer_state,
             inventory,
+            counts_epochs,
         };
         self.running().map(|host| host.report_settings(spareline_protocol::Rank(rank), settings))
     }

@@ -80,6 +80,8 @@ pub enum Kind {
     Committed {
         step: Step,
         groups: Vec<Group>,
+        #[serde(default)]
+        stood_in_for: Vec<Group>,
     },
     Checkpoint {
         step: Step,

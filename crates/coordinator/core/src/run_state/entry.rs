@@ -204,6 +204,8 @@ pub enum Entry {
         /// then makes room.
         state_to_save: Option<Vec<Digest>>,
     },
+    /// Whether the hosts' script ends after a number of epochs, so that every step needs all batches.
+    CountsEpochs(bool),
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.

@@ -114,7 +114,7 @@ impl Timeline {
                     *step,
                     groups,
                     spec.groups.max(groups.len() as u32),
-                    spec.global_batch,
+                    run_state.global_batch(),
                     *loss,
                 );
                 self.is_idle = run_state.is_held() && *step == run_state.committed();
