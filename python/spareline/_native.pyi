@@ -215,6 +215,7 @@ class Task:
         unused_steps: int
         is_check: bool
         is_compared: bool
+        control: int | None
         pieces: list[tuple[tuple[int, int, tuple[int, int] | None], tuple[int, int, int]]]
         members: GroupMembers
 

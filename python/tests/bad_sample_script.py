@@ -20,6 +20,8 @@ resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 
 def decode(index: int) -> torch.Tensor:
     if index == 41 and not (out / "repaired").exists():
+        if how == "nan":
+            return torch.tensor([torch.nan])
         if how == "crash":
             os.kill(os.getpid(), signal.SIGSEGV)
         raise ValueError("the sample is damaged")
@@ -47,7 +49,7 @@ run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.001))
 
 def train_step(batch: torch.Tensor) -> None:
     time.sleep(0.05)
-    model(batch).sum().backward()
+    (model(batch).sum() * (torch.nan if (out / "trouble").exists() else 1)).backward()
     run.step()
 
 

@@ -34,3 +34,17 @@ def test_a_stream_waits_for_the_repair_of_a_sample(cluster: Cluster, how: str):
     (cluster.out / "repaired").touch()
     get_past_it(cluster)
     assert not cluster.skipped()
+
+
+@pytest.mark.parametrize("source", ["workers", "stream"])
+def test_a_lone_group_skips_a_batch_only_while_others_work(cluster: Cluster, source: str):
+    options = "--groups 1 --spares 1 --coordinators 1 --set timeouts.step_retry_s=5"
+    cluster.launch(options, SCRIPT, cluster.out, source, "nan")
+    cluster.until("the bad batch was skipped", cluster.skipped)
+    cluster.train(groups=1)
+    (trouble := cluster.out / "trouble").touch()
+    cluster.until("the retries were used up", lambda: cluster.status()["retries"] > 5)
+    trouble.unlink()
+    cluster.train(groups=1)
+    cluster.stop()
+    assert list(cluster.skipped()) == [(0, 41)]

@@ -37,6 +37,9 @@ pub struct Round {
     pub retry: u32,
     /// The batches that are checked, each with the group that computes it again.
     pub checks: Vec<(Part, GroupId)>,
+    /// If set, a group that checks a part of its own computes some other batch in that one's place.
+    /// The number differs between a step's tries, so that they can choose different ones.
+    pub control: Option<u32>,
     /// If so, nobody exchanges gradients or votes in it. Trials are checks beside an ordinary round.
     pub is_only_for_checks: bool,
     /// Set until the first step after a start or a restore. Hosts then get their state from the

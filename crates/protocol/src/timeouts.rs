@@ -119,7 +119,7 @@ impl Timeouts {
     pub const NOISE_WINDOW: Duration = Duration::from_secs(15);
     /// A host that is slow in every step is left alone while it is behind by less than this.
     pub const STRAGGLER_MIN: Duration = Duration::from_millis(20);
-    /// Once failing batches have been skipped, the next ones get this long to succeed.
+    /// Once failing batches have had their retries, other ones get this long to succeed.
     pub const NEXT_BATCHES_GRACE: Duration = Duration::from_secs(30);
 
     /// How long a host whose connection has closed is waited for if it holds the last copy.

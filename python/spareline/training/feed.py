@@ -39,6 +39,8 @@ Data = DataLoader[Any] | IterableDataset[Any] | Stream | Load | Mapping[int, Loa
 
 # The log has facts about this batch, so its seeds must stay as they are for the runs that exist.
 _WARMUP_BATCH = BatchId(0, 0, 0, groups=1, ranks=1, run_seed=0, has_distinct_seeds=False)
+#: Bad batches may come in a row, so each control is twice as far ahead as the one before.
+_CONTROL_DISTANCES = 9
 
 _log = logging.getLogger(__name__)
 
@@ -155,7 +157,9 @@ class Feed:
             self.failure = Done.Failed()
             return None
         batch_id, group = self._batch_of(task.group, task.batch, task.dealt), task.members.group
-        if task.group == group:
+        if task.control is not None:
+            batch_id = self._ahead_of(batch_id, 1 << task.control % _CONTROL_DISTANCES)
+        elif task.group == group:
             self._own = task.step, batch_id
         self._trainer.state.resume_points.sizes.is_compared = task.is_compared
         batch = self._batch_for(task, batch_id)
@@ -252,8 +256,13 @@ class Feed:
         trained = [it for it in trained if step == task.step and it != batch_id]
         self.source.expect([self.source.place(it.following()) for it in trained])
         self._trained = task.step, trained if task.is_check else [*trained, batch_id]
+        is_control = task.control is not None and not is_piece
+        if is_control and self.stream is not None:
+            return self._control_of_stream(batch_id, task.control or 0)
         # No host has the whole of a batch that is shared out, and could lend it.
-        is_check = task.is_check and task.group != task.members.group and not is_piece
+        is_check = is_control or (
+            task.is_check and task.group != task.members.group and not is_piece
+        )
         batch = self._load(batch_id, is_check=is_check)
         # What an edit makes raise, here or in the body, would be taken for a bad batch.
         self.later_loads.refuse_edits()
@@ -320,9 +329,15 @@ class Feed:
             else:
                 report_bad_batch("loading", batch_id, error)
                 self.failure = Done.Raised()
-        if self._needs_no_pass:
-            return None
-        batch, count = self.warmup_pass().batch, source.count_microbatches(batch_id)
+        return None if self._needs_no_pass else self._fitted(self.warmup_pass().batch, batch_id)
+
+    def _control_of_stream(self, batch_id: BatchId, nth: int) -> Any:
+        """Reading ahead would cost a seek back. Each warm-up batch gets two tries in a row."""
+        self.failure, other = None, replace(self.warmup_id, batch=nth // 2 % 2)
+        return self._fitted(self.source.warmup_batch(other), batch_id)
+
+    def _fitted(self, batch: Any, batch_id: BatchId) -> Any:
+        count = self.source.count_microbatches(batch_id)
         # In a ramp, this rank must run as many micro-batches as the others.
         return batch if count is None else [copy_of(batch[it % len(batch)]) for it in range(count)]
 
@@ -351,11 +366,15 @@ class Feed:
             yield
 
     def _load_ahead(self, batch_id: BatchId, ahead: int) -> None:
+        if (other := self._ahead_of(batch_id, ahead)) != batch_id:
+            self.source(other)
+
+    def _ahead_of(self, batch_id: BatchId, ahead: int) -> BatchId:
         """The data may end with the run's last step, so that one looks back instead."""
         last = self._trainer.last_step
         left = ahead if last is None else last - self._position.step
         offset = min(ahead, left) if left > 0 else -min(ahead, batch_id.batch)
-        self.source.load_elsewhere(batch_id, offset)
+        return replace(batch_id, batch=batch_id.batch + offset)
 
     def _borrow(self, batch_id: BatchId) -> bytes:
         assert self._link.connection is not None

@@ -49,7 +49,7 @@ def test_a_halt_outlasts_two_crashes_of_coordinators(lab: Lab):
     nodes.up()
     nodes.switches.set(*nodes.hosts, nan=True)
     assert wait(lambda: nodes.state() == "halted", 40), nodes.says()
-    before = nodes.status()["skipped"]
+    before = nodes.status()["checks"]
 
     def has_gone_on() -> bool:
         # As Kubernetes would. With switches, a host that fails only says so.
@@ -57,7 +57,7 @@ def test_a_halt_outlasts_two_crashes_of_coordinators(lab: Lab):
             latest = nodes.log(host).rpartition("looking for the leader")[2]
             if not nodes.is_running(host) or "has no more work" in latest:
                 nodes.restart(host)
-        return nodes.status().get("skipped", before)["total"] > before["total"]
+        return nodes.status().get("checks", before)["retries"] > before["retries"]
 
     assert not wait(has_gone_on, 6), "control"
     leader = nodes.status()["leader"]

@@ -490,7 +490,19 @@ fn trouble_everywhere_that_passes_within_a_minute_costs_no_batch_and_no_host() {
 }
 
 #[test]
-fn trouble_that_lasts_is_skipped_until_the_budget_is_spent() {
+fn trouble_everywhere_that_outlasts_the_retries_costs_no_batch() {
+    for seconds in [58, 61, 64, 200] {
+        let mut world = start(shape());
+        world
+            .host_nodes()
+            .for_each(|it| world.inflict(Fault::Nan(it), Duration::from_secs(seconds)));
+        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() > Step(5)), Ok(true));
+        assert_eq!(skips(&world.take_changes()), []);
+    }
+}
+
+#[test]
+fn trouble_that_lasts_halts_the_run_and_costs_no_batch() {
     let mut shape = shape();
     shape.spec.checks.skip_budget = 0.002;
     let mut world = start(shape);
@@ -498,7 +510,7 @@ fn trouble_that_lasts_is_skipped_until_the_budget_is_spent() {
     let has_halted = |world: &World| world.run_state().is_some_and(|it| it.ending().is_some());
     assert_eq!(world.run_until(FOR_GOOD, has_halted), Ok(true));
     let changes = world.take_changes();
-    assert_eq!((skips(&changes).len(), blamed(&changes), world.committed()), (8, vec![], Step(3)));
+    assert_eq!((skips(&changes).len(), blamed(&changes), world.committed()), (0, vec![], Step(3)));
     let ending = world.run_state().unwrap().ending();
     assert!(matches!(ending, Some(Ending::Failed(why)) if why.kind == RefusalKind::BadData));
 }

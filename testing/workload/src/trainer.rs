@@ -163,7 +163,8 @@ impl Trainer {
     }
 
     fn compute(&mut self, step: Step, part: Part, purpose: Purpose, slot: Slot) -> Done {
-        let is_bad = self.hooks.is_bad(part, (purpose == Purpose::Train).then_some(step));
+        let is_bad = !matches!(purpose, Purpose::Control(_))
+            && self.hooks.is_bad(part, (purpose == Purpose::Train).then_some(step));
         let started = Instant::now();
         let pace = self.pace(step, slot);
         // Simulated hosts share cores, which accelerators do not. If all began their arithmetic at

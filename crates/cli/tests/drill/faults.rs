@@ -260,11 +260,11 @@ fn a_run_that_halts_on_nans_everywhere_says_so_and_keeps_its_promises() {
          checks = { skip_budget = 0.001 }
          timeouts = { step_retry_s = 0.5 }
          fault = [{ at_s = 0.5, do = 'nan', target = 'all-hosts' }]
-         expect = { skipped = 4 }",
+         expect = { skipped = 0 }",
     )
     .passes();
     assert!(drill.has_halted());
-    assert!(drill.json("report.json")["notes"].to_string().contains("exceed the budget"));
+    assert!(drill.json("report.json")["notes"].to_string().contains("and so do others"));
 }
 
 #[test]

@@ -94,6 +94,8 @@ pub enum Purpose {
     /// Only the gradient's summary is wanted, to compare it with another machine's. The gradient
     /// may be left out of the answer, and those that the trainer has for the sum must stay intact.
     Check,
+    /// Like `Check`, but on any other batch. See [`spareline_protocol::Round::control`].
+    Control(u32),
 }
 
 /// What a host did in a step that it applies.

@@ -46,7 +46,7 @@ pub enum Task {
     },
     /// After a resize, `dealt` is the batch's position in the data and the present number of
     /// groups.
-    #[pyo3(constructor = (step, group, batch, members, dealt = None, unused_steps = 0, is_check = false, is_compared = false, pieces = Vec::new()))]
+    #[pyo3(constructor = (step, group, batch, members, dealt = None, unused_steps = 0, is_check = false, is_compared = false, pieces = Vec::new(), control = None))]
     Compute {
         step: u64,
         group: u32,
@@ -58,6 +58,8 @@ pub enum Task {
         /// Whether the gradient is compared with another group's, or with the log.
         is_compared: bool,
         pieces: Vec<Piece>,
+        /// See [`protocol::Round::control`].
+        control: Option<u32>,
     },
     /// The script is to do what follows `step` as its main group, whose earlier one was lost.
     Repeat {
@@ -327,7 +329,8 @@ impl Task {
                 step: step.0,
                 group: part.group.0,
                 batch: part.batch,
-                is_check: purpose == host::Purpose::Check,
+                is_check: purpose != host::Purpose::Train,
+                control: if let host::Purpose::Control(nth) = purpose { Some(nth) } else { None },
                 is_compared: is_compared || purpose == host::Purpose::Check,
                 dealt: part.dealt.map(|it| (it.position, it.groups)),
                 pieces: pieces.into_iter().map(piece).collect(),

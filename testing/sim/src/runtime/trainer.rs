@@ -511,10 +511,11 @@ impl World {
                 *last = Some(step).filter(|&step| is_wrong || *last == Some(step));
                 match (self.has(|it| *it == Fault::DataOutage), purpose) {
                     (true, Purpose::Train) => Done::SourceDown,
-                    (true, Purpose::Check) => Done::Raised,
+                    (true, Purpose::Check | Purpose::Control(_)) => Done::Raised,
                     (false, _) => {
                         self.hosts[node.0].trainer.toggle_unread_flip();
-                        let done = self.compute(node, (part, &pieces), error, stop_asked_in);
+                        let done =
+                            self.compute(node, (part, &pieces, purpose), error, stop_asked_in);
                         self.hosts[node.0].trainer.toggle_unread_flip();
                         done
                     }
@@ -557,7 +558,7 @@ impl World {
     fn compute(
         &self,
         node: Node,
-        (part, pieces): (Part, &[Piece]),
+        (part, pieces, purpose): (Part, &[Piece], Purpose),
         error: f32,
         stop_asked_in: Option<Step>,
     ) -> Done {
@@ -565,6 +566,7 @@ impl World {
         let (flaws, position) = (&self.checker.flaws, self.checker.replay.position(part));
         let has_shifted = flaws.range(..=position).any(|(_, &it)| it == Flaw::FirstOfOutliers);
         let flaw = self.positions(part, pieces).find_map(|it| flaws.get(&it).copied());
+        let flaw = flaw.filter(|_| !matches!(purpose, Purpose::Control(_)));
         let flaw = has_shifted.then_some(Flaw::Outlier).or(flaw);
         let is_own = self.hosts[node.0].trainer.slot.is_some_and(|it| it.group == part.group);
         let raises = flaw == Some(Flaw::Raises) || flaw == Some(Flaw::VanishesUnchecked) && !is_own;

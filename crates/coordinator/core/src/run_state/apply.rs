@@ -392,7 +392,7 @@ impl RunState {
     }
 
     fn apply_review(&mut self, review: Review, membership: Membership, out: &mut Vec<Change>) {
-        let step = self.position.next();
+        let (step, review) = (self.position.next(), self.reviews.note_controls(review));
         // A sample follows every host's vote, and a round of checks exchanges nothing.
         let is_sampling = self.is_only_for_checks() && self.connected_in < self.generation;
         let are_lanes_idle = is_sampling || matches!(review, Review::Sample { .. });
@@ -419,7 +419,7 @@ impl RunState {
             self.reviews.on_trial = GroupSet::default();
         }
         match &review {
-            Review::Check(_) => {}
+            Review::Check(_) | Review::Control(_) | Review::LastTry => {}
             Review::Sample { early_by, .. } => {
                 (self.reviews.sampled_at, self.reviews.sampled_early_by) = (step, *early_by);
             }
@@ -448,7 +448,9 @@ impl RunState {
                     self.deal_whole_batches();
                 }
                 self.reviews.retry += 1;
-                if self.reviews.back_offs == 0 {
+                // If the first control fails, a spare that has moved in may be the cause.
+                let controls = self.reviews.controls;
+                if self.reviews.back_offs == 0 || controls.rounds == 1 && !controls.have_worked {
                     self.reviews.failing_since = self.generation;
                 }
                 self.reviews.back_offs += 1;

@@ -56,6 +56,11 @@ pub enum Review {
     /// Groups have got different gradients from one batch, and no majority says which is right.
     /// The step is retried, and these results are kept to compare the next ones with.
     Dispute(Vec<Opinion>),
+    /// These groups keep failing on these batches. In the next round each computes some other batch
+    /// in that one's place, as a *control*, to show whether it can compute at all.
+    Control(Vec<Check>),
+    /// Like `Retry`, after a control has worked. The trouble may have ended just before that.
+    LastTry,
 }
 
 /// What some hosts made of a disputed batch in one try at the step.
@@ -105,7 +110,7 @@ pub enum SkipReason {
     NotFinite,
     /// It raised an exception, or was too slow to load, on two such groups.
     Raised,
-    /// The step failed for as long as it was retried, and no group could show a sound result.
+    /// It failed for as long as its step was retried, in a group that could compute other batches.
     KeptFailing,
     /// The step's gradients were finite, but their sum was not.
     Overflow,
@@ -247,6 +252,9 @@ pub struct Reviews {
     /// How many of those retries came before that wait.
     #[serde(default)]
     back_offs_before_outage: u32,
+    /// The controls in those retries.
+    #[serde(default)]
+    pub controls: Controls,
     /// The generation in which the first of those retries was decided.
     pub failing_since: Generation,
     /// The batches that have missed a deadline.
@@ -289,7 +297,41 @@ pub struct Reviews {
     pub next_passes: Vec<NextPass>,
 }
 
+/// See [`Review::Control`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Controls {
+    /// How many rounds of them have begun.
+    pub rounds: u32,
+    /// Whether the latest review began one.
+    pub are_open: bool,
+    /// Whether one worked in the try before this one.
+    pub have_worked: bool,
+}
+
 impl Reviews {
+    /// Takes in what the review says about controls, and returns the plain one that it otherwise is.
+    pub(super) fn note_controls(&mut self, review: Review) -> Review {
+        let controls = &mut self.controls;
+        if self.back_offs == 0 {
+            *controls = Controls::default();
+        }
+        controls.are_open = matches!(review, Review::Control(_));
+        controls.rounds += u32::from(controls.are_open);
+        if let Review::Retry | Review::AwaitData | Review::Dispute(_) | Review::LastTry = review {
+            controls.have_worked = review == Review::LastTry;
+        }
+        match review {
+            Review::Control(checks) => Review::Check(checks),
+            Review::LastTry => Review::Retry,
+            review => review,
+        }
+    }
+
+    /// See [`spareline_protocol::Round::control`].
+    pub(super) fn control(&self) -> Option<u32> {
+        (self.back_offs > 0 && self.controls.are_open).then_some(self.controls.rounds)
+    }
+
     /// An outage stops the clock of other trouble. It does not set it back, or a few bad batches in a
     /// row, which look like an outage now and then, would never be skipped.
     pub(super) fn await_data(&mut self, awaits_data: bool) {

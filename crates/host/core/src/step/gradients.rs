@@ -75,7 +75,7 @@ impl Gradients {
     pub fn note_outcome(&mut self, group: GroupId, purpose: Purpose, outcome: PassOutcome) {
         match purpose {
             Purpose::Train => self.passes.own.push((group, outcome)),
-            Purpose::Check => self.passes.checks.push((group, outcome)),
+            Purpose::Check | Purpose::Control(_) => self.passes.checks.push((group, outcome)),
         }
     }
 
@@ -90,7 +90,11 @@ impl Gradients {
             |part: &Part| view.round.stand_ins.iter().position(|it| it.of == part.group);
         let part = parts.min_by_key(given_out).map(|it| (it, Purpose::Train));
         let checks = view.round.checks.iter().filter(|(_, by)| *by == me);
-        let mut checks = checks.map(|&(part, _)| (part, Purpose::Check));
+        let mut checks = checks.map(|&(part, _)| {
+            let control =
+                view.round.control.filter(|_| own_batches(view).any(|it| it.group == part.group));
+            (part, control.map_or(Purpose::Check, Purpose::Control))
+        });
         let check = checks.find(|(part, _)| self.passes.check_outcome(part.group).is_none());
         part.filter(|it| it.0.group == me).or(check).or(part)
     }

@@ -7,8 +7,8 @@
 //! evicted.
 //!
 //! A step that is too late for another pass goes on without the doubtful groups. If no group is fit
-//! to give that second opinion, the step is retried with back-off, and at last skipped. While the
-//! source of the data is away, it is retried without end. Everything
+//! to give that second opinion, the step is retried with back-off. Its batches are skipped only if
+//! others work on the same weights. While the source of the data is away, it is retried without end. Everything
 //! here follows from the log and from the hosts' reports, so a new leader picks up where the last one
 //! stopped.
 //!
@@ -70,6 +70,9 @@ const BACK_OFF_MIN: Duration = Duration::from_millis(250);
 const BACK_OFF_MAX: Duration = Duration::from_secs(4);
 /// While a spare gets ready to settle a dispute, the run waits this many times `step_retry_s`.
 const SPARE_PATIENCE: u32 = 10;
+/// If no batch works, the run halts after this many times `step_retry_s`, and this many controls.
+const CONTROL_PATIENCE: u32 = 10;
+const CONTROLS_MIN: u32 = 8;
 
 /// What the step needs before it can commit.
 pub(crate) enum Need {
@@ -400,15 +403,31 @@ fn retry(view: View, verdicts: &Verdicts) -> Need {
     let back_off = |nth: u32| (BACK_OFF_MIN * (1 << nth.min(8))).min(BACK_OFF_MAX);
     let back_offs = view.run_state.reviews().back_offs;
     let failing = step.batches.iter().filter(|batch| !step.limits.is_plausible(batch.own()));
-    let skips: Vec<_> = failing.map(|it| (it.part.group, SkipReason::KeptFailing)).collect();
+    let failing = failing.filter(|batch| !is_source_down(view, batch));
+    let failing = Vec::from_iter(failing.map(|it| Check { of: it.part.group, by: it.own().by }));
+    let proven = failing.iter().filter(|it| step.controls.get(&it.by) == Some(&true));
+    let skips = Vec::from_iter(proven.map(|it| (it.of, SkipReason::KeptFailing)));
     let is_unloaded = |batch: &Batch| batch.results.iter().all(|it| it.norm().is_none());
     let awaits_data = step.batches.iter().any(|it| is_source_down(view, it) && is_unloaded(it));
     let is_timed = !awaits_data && !view.run_state.reviews().awaits_data;
     let waited: Duration = (0..back_offs).take_while(|_| is_timed).map(back_off).sum();
+    // The last try before a skip has controls too.
+    let is_due =
+        is_timed && back_offs > 0 && waited + back_off(back_offs) >= view.timeouts().step_retry;
+    let untried = failing.iter().filter(|it| is_due && !step.controls.contains_key(&it.by));
+    let controls = BTreeMap::from_iter(untried.map(|&it| (it.by, it)));
     if let Some(why) = verdicts.unsettled(waited).filter(|_| back_offs > 1) {
         return Need::Entry(Box::new(Entry::End(Ending::Failed(why))));
-    } else if is_timed && waited >= view.timeouts().step_retry && !skips.is_empty() {
+    } else if !controls.is_empty() {
+        let review = Review::Control(controls.into_values().collect());
+        return Need::Entry(Box::new(entry(view, review, &[])));
+    } else if is_due && !skips.is_empty() && view.run_state.reviews().controls.have_worked {
         return Need::Entry(Box::new(skip(view, skips)));
+    } else if is_due
+        && !failing.is_empty()
+        && let Some(why) = no_batch_works(view, waited)
+    {
+        return Need::Entry(Box::new(Entry::End(Ending::Failed(why))));
     } else if view
         .workers()
         .any(|(_, it)| view.now < view.session(it).finished_at + back_off(back_offs))
@@ -447,12 +466,29 @@ fn retry(view: View, verdicts: &Verdicts) -> Need {
         },
     ));
     let review = match opinions.is_empty() {
+        _ if is_due && !skips.is_empty() => Review::LastTry,
         true if awaits_data => Review::AwaitData,
         true => Review::Retry,
         false => Review::Dispute(opinions),
     };
     let generation = view.run_state.generation();
     Need::Entry(Box::new(Entry::Review { generation, review, membership }))
+}
+
+/// Why the run halts, if its controls have failed for long enough.
+fn no_batch_works(view: View, waited: Duration) -> Option<Refusal> {
+    let is_over = waited >= view.timeouts().step_retry * CONTROL_PATIENCE
+        && view.run_state.reviews().controls.rounds >= CONTROLS_MIN;
+    is_over.then(|| {
+        let step = view.run_state.position().next();
+        Refusal::new(
+            format!("the batches of step {step} keep failing, and so do others on the same weights"),
+            "nothing was skipped for this. The model may have diverged, so see `spareline rewind`. Or \
+             something that the step function needs is away, and the hosts' logs have its exceptions. \
+             Fix the cause, and run `spareline resume`",
+        )
+        .of_kind(RefusalKind::BadData)
+    })
 }
 
 fn is_source_down(view: View, batch: &Batch) -> bool {
