@@ -13,7 +13,7 @@ generator that has raised looks like one that has ended, and with loader workers
 samples would be lost unseen. The case `stream-with-a-bad-sample` accepted only a run that reads on, so it was replaced. It now
 accepts a run that skips one batch and exits 0, or one that skips none and exits 3.
 
-**Tests.** `test_a_stream_that_keeps_raising_halts_the_run_and_loses_no_batch`.
+**Tests.** `test_a_stream_waits_for_the_repair_of_a_sample`, since [such a run now waits](an-outage-of-a-stream-halts-the-run.md).
 
 **Cost.** An outage of a stream's storage that outlasts `step_retry_s` halts the run. Before, it skipped batches.
 

@@ -15,3 +15,4 @@ A pass that is still running earns the next one nothing, so a batch that hangs i
 
 **Cost.** All groups wait for a long batch, as under DDP, and for the tries that were too short. A batch that deadlocks a group's collectives can be called off,
 and so looks long. It now stalls the run for `load_batch_s` on each of two machines before it is skipped.
+`a_batch_that_never_ends_is_skipped_before_it_has_taken_every_group` allows for those two waits. Its 120 s could be met only by skipping a sound batch of 40 s too.
