@@ -10,6 +10,7 @@ mod confirmation;
 mod departures;
 mod inventories;
 mod jobs;
+mod live_copies;
 mod load;
 mod load_sources;
 mod maintenance;

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use spareline_protocol::{HostId, Now, Step};
+use spareline_protocol::{HostId, Now};
 
-use super::{CheckpointManager, ClusterView, HostView, inventories::Inventories, pace::SHARDS_MAX};
-use crate::run_state::{Checkpoint, Site, Spread};
+use super::{ClusterView, HostView, inventories::Inventories, pace::SHARDS_MAX};
+use crate::run_state::{Site, Spread};
 
 /// The log's [`Spread`], made stricter by what only the leader knows: that a host is back, and
 /// which rank a spare is likely to get.
@@ -62,22 +62,6 @@ impl Separation {
         };
         let first = able().find(is_elsewhere)?;
         able().any(|other| self.is_between(cluster, first, other)).then_some(first)
-    }
-}
-
-impl CheckpointManager {
-    /// Whether live hosts have two copies of each shard, as far apart as the cluster allows.
-    pub(super) fn is_spread(&self, cluster: &ClusterView, checkpoint: &Checkpoint) -> bool {
-        let separation = Separation::of(cluster);
-        let mut holders =
-            checkpoint.shards.iter().map(|it| self.inventories.holders(cluster, &it.shard));
-        checkpoint.on_disks && holders.all(|it| separation.pair(cluster, &it).is_some())
-    }
-
-    /// The checkpoints after the newest one that is in the store, or spread over live disks.
-    pub fn fragile(&self, cluster: &ClusterView) -> Vec<Step> {
-        let is_fragile = |it: &&Checkpoint| !it.is_durable() && !self.is_spread(cluster, it);
-        cluster.catalog.restorable().rev().take_while(is_fragile).map(|it| it.step).collect()
     }
 }
 
