@@ -52,6 +52,11 @@ class Content:
         self.values.update(other.values)
         self.notes.update(other.notes)
 
+    @property
+    def is_large(self) -> bool:
+        """Whether it has more than single numbers."""
+        return any(tensor.numel() > 1 for tensor in self.tensors.values())
+
     def copy(self) -> "Content":
         """With tensors of its own, on the CPU."""
         tensors = {k: t.detach().to("cpu", copy=True) for k, t in self.tensors.items()}

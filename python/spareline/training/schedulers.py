@@ -7,20 +7,29 @@ from contextlib import contextmanager
 from typing import Any
 
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler, ReduceLROnPlateau, SequentialLR
 
 from spareline import torch_compat, tree
 from spareline.errors import refusal
+from spareline.state import digest
+from spareline.state.optimizers import tensors_in, with_wrapped
+from spareline.state.shard import Content
+from spareline.tensors import storage_address
 
 # Deep enough for a wrapper around a list of schedulers, each of which has an optimizer.
 _SEARCH_DEPTH = 4
+_LIST_THEM = (
+    "list all that Spareline must step after each update in Run(schedulers=[...]), which may be "
+    "empty, and leave out those that the script or another scheduler steps"
+)
 
 
 class Schedulers:
     """Many libraries' schedulers are no `LRScheduler`, so they are recognized by their shape.
 
     A scheduler is an entry of `state` that has a `step` method, and that refers to one of the
-    optimizers or its groups, or is called a scheduler.
+    optimizers or its groups, or is called a scheduler. One that refers to another may step that, or
+    only read it. `try_nested` refuses a script in which it would be stepped twice, or never.
     """
 
     def __init__(
@@ -43,28 +52,60 @@ class Schedulers:
         else:
             # One that needs an argument, as an EMA's does, is plainly the script's to step.
             for name in (k for k, v in steppable.items() if not _needs_argument(v)):
-                if name not in self.names:
+                # An EMA may know the optimizer too, and `on_step` may step it.
+                if name not in self.names or (has_on_step and _may_be_average(state[name])):
                     raise refusal(
                         f"state[{name!r}] has a step() method, but may or may not be a scheduler",
-                        "list all that Spareline must step after each update in "
-                        "Run(schedulers=[...]), which may be empty",
+                        _LIST_THEM,
                     )
             stepped = {name: state[name] for name in self.names}
             if has_on_step:  # This one needs a metric, which only `on_step` can give it.
                 stepped = {k: v for k, v in stepped.items() if not isinstance(v, ReduceLROnPlateau)}
-        if chosen is None and not self.names:
+        found = [getattr(state[name], "optimizer", None) for name in self.names]
+        if chosen is None and all(isinstance(state[name], LRScheduler) for name in self.names):
             for optimizer in optimizers:
-                _check_has_no_scheduler(optimizer, has_on_step=has_on_step)
-        self._stepped = _outermost(stepped)
-        self._steps = [_step_function(name, each) for name, each in self._stepped.items()]
+                if not any(_may_be_same(optimizer, each) for each in found):
+                    _check_has_no_scheduler(optimizer, has_on_step=has_on_step)
+        stepped = _without_members(stepped)
+        #: For each scheduler, the others that it refers to.
+        self._held = {
+            name: {k: v for k, v in stepped.items() if v is not each and _refers_to(each, v)}
+            for name, each in stepped.items()
+        }
+        #: Those that are left for their holders to step. A list is taken as it is.
+        self._left = {k: v for it in self._held.values() for k, v in it.items() if chosen is None}
+        self._stepped = {k: v for k, v in stepped.items() if k not in self._left}
+        #: Steps each, given the number of updates.
+        self.steps = {name: _step_function(name, each) for name, each in self._stepped.items()}
+        self._optimizers = optimizers
 
     @property
     def are_torchs_own(self) -> bool:
         return all(type(each).__module__.startswith("torch.") for each in self._stepped.values())
 
     def step(self, step: int) -> None:
-        for function in self._steps:
+        for name, function in self.steps.items():
+            listed = {k: v for k, v in self._held[name].items() if k in self._stepped}
+            before = self._read(listed)
             function(step)
+            for other, now in self._read(listed).items():
+                if now != before[other]:
+                    raise refusal(
+                        f"state[{name!r}] steps state[{other!r}], which Spareline also steps",
+                        _LIST_THEM,
+                    )
+
+    def try_nested(self) -> None:
+        """Steps schedulers that refer to each other, for the warm-up. The caller must undo that."""
+        if any(self._held.values()):
+            before = self._read(self._left)
+            self.step(1)
+            for name, now in self._read(self._left).items():
+                if now == before[name]:
+                    raise refusal(
+                        f"another scheduler refers to state[{name!r}], but may or may not step it",
+                        _LIST_THEM,
+                    )
 
     @property
     def stepped_names(self) -> list[str]:
@@ -85,17 +126,44 @@ class Schedulers:
     @contextmanager
     def unchanged_by(self, culprit: str) -> Iterator[None]:
         """Refuses user code that steps a scheduler too, which would double its pace."""
-        before = self._read()
+        before = self._read(self._stepped)
         yield
-        for name, now in self._read().items():
+        for name, now in self._read(self._stepped).items():
             if now != before[name]:
                 raise refusal(
                     f"{culprit} changed state[{name!r}], a scheduler that Spareline also steps",
                     "remove that call, or pass Run(schedulers=[]) to step it yourself",
                 )
 
-    def _read(self) -> dict[str, str]:
-        return {k: repr(tree.encode(v.state_dict(), k, {})) for k, v in self._stepped.items()}
+    def _read(self, schedulers: Mapping[str, Any]) -> dict[str, str]:
+        states = {}
+        for name, each in schedulers.items():
+            states[name] = repr((content := _content(each)).values)
+            # An `LRScheduler` has a count, and to read its tensors would wait for the device.
+            if content.tensors and not isinstance(each, LRScheduler):
+                groups = [it.param_groups for it in self._optimizers]
+                foreign = set(map(storage_address, tensors_in(groups, depth=4)))
+                tensors = content.tensors.items()
+                own = {k: t for k, t in tensors if storage_address(t) not in foreign}
+                states[name] += str(digest.of_tensors(own))
+        return states
+
+
+def _content(scheduler: Any) -> Content:
+    content = Content()
+    content.values["state"] = tree.encode(scheduler.state_dict(), "state", content.tensors)
+    return content
+
+
+def _may_be_average(entry: object) -> bool:
+    return not isinstance(entry, LRScheduler) and _content(entry).is_large
+
+
+def _may_be_same(optimizer: Optimizer, other: object) -> bool:
+    """Either may be a wrapper."""
+    if not isinstance(other, Optimizer) or other.param_groups is optimizer.param_groups:
+        return True
+    return not set(with_wrapped(optimizer)).isdisjoint(with_wrapped(other))
 
 
 def _check_has_no_scheduler(optimizer: Optimizer, *, has_on_step: bool) -> None:
@@ -126,15 +194,19 @@ def _refers_to(holder: object, target: object, depth: int = _SEARCH_DEPTH) -> bo
     return any(_refers_to(item, target, depth - 1) for item in items.values())
 
 
-def _outermost(schedulers: Mapping[str, Any]) -> dict[str, Any]:
-    """Leaves out a scheduler that is listed twice, or that another one wraps and steps."""
+def _without_members(schedulers: Mapping[str, Any]) -> dict[str, Any]:
+    """Leaves out a scheduler that is listed twice, or that one of PyTorch's chains steps."""
     unique = {id(each): name for name, each in schedulers.items()}
-    return {
-        name: each
-        for name, each in schedulers.items()
-        if unique[id(each)] == name
-        and not any(other is not each and _refers_to(other, each) for other in schedulers.values())
-    }
+    members = {id(it) for each in schedulers.values() for it in members_of(each)}
+    return {k: v for k, v in schedulers.items() if unique[id(v)] == k and id(v) not in members}
+
+
+def members_of(chain: object) -> list[Any]:
+    """All schedulers inside a `SequentialLR` or a `ChainedScheduler`."""
+    held = vars(chain).values() if isinstance(chain, SequentialLR | ChainedScheduler) else ()
+    items = (it for each in held if isinstance(each, list | tuple) for it in each)
+    members = (it for it in items if isinstance(it, LRScheduler))
+    return [it for member in members for it in (member, *members_of(member))]
 
 
 def _name_in(state: Mapping[str, object], scheduler: object) -> str:
