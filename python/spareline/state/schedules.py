@@ -9,6 +9,7 @@ import json
 import math
 import random
 import warnings
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from copy import copy
@@ -22,7 +23,6 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LambdaLR, MultiplicativeLR
 
-from spareline import torch_compat
 from spareline.heuristics import Check, unless_unreadable
 from spareline.state.digest import of_text
 from spareline.state.effects import HasEffectsError, without_effects
@@ -47,6 +47,19 @@ class _Slot(NamedTuple):
     own: _Function
 
 
+class Seekable(ABC):
+    """A scheduler that a trainer's integration steps, and whose rates follow from its count."""
+
+    @property
+    @abstractmethod
+    def last_epoch(self) -> int:
+        """The count."""
+
+    @abstractmethod
+    def advance(self, count: int) -> None:
+        """Adds to the count, and sets the rates."""
+
+
 class Schedules:
     def __init__(self, state: Mapping[str, object]) -> None:
         self._entries = [each for each in state.items() if callable(getattr(each[1], "step", None))]
@@ -56,6 +69,15 @@ class Schedules:
         self._followed: dict[str, str] = {}
         #: Whether a function may change more than the rate. `describe` finds that out.
         self.have_effects = False
+        self.seekable = {k: v for k, v in state.items() if isinstance(v, Seekable)}
+        #: Whether `on_step` or a hook has ever changed a rate. Earlier releases did not note that.
+        self.are_edited: bool | None = False
+        #: The functions of the followed settings whose code this script does not have.
+        self._lost: set[str] = set()
+
+    @property
+    def are_known(self) -> bool:
+        return not self._lost
 
     def describe(self) -> Facts:
         """The settings of this script."""
@@ -79,22 +101,12 @@ class Schedules:
             self._followed[name] = text
             ours = self._own[name]
             earlier = None if text == ours else _rebuild(slots[0].own, name, text, ours)
+            (self._lost.discard if earlier or text == ours else self._lost.add)(name)
             for scheduler, position, own in slots:
                 scheduler.lr_lambdas[position] = earlier or own
 
     def differ(self, before: Mapping[str, str], after: Mapping[str, str]) -> bool:
         return any(before.get(name, after.get(name)) != after.get(name) for name in self._own)
-
-    def update_rates(self, *, has_changed: bool) -> None:
-        """Follows a change of the settings, for schedulers that are not stepped again."""
-        for _, holder in self._entries:
-            for scheduler in _schedulers(holder, set(), into_chains=False):
-                if isinstance(scheduler, LambdaLR):
-                    groups = scheduler.optimizer.param_groups
-                    parts = zip(groups, scheduler.base_lrs, scheduler.lr_lambdas, strict=True)
-                    for group, base, function in parts if has_changed else ():
-                        _set_rate(group, base * function(scheduler.last_epoch))
-                    torch_compat.note_last_rates(scheduler)
 
     def outermost(self) -> Iterator[Any]:
         """PyTorch's schedulers, except those that another of them steps."""
@@ -116,13 +128,6 @@ def digests_in(named: Mapping[str, str]) -> set[str]:
     """Tells the schedules of two runs apart, however their optimizers divide the parameters."""
     texts = (text for name, text in named.items() if name.startswith(_SETTING))
     return {it if (digest := json.loads(it)["digest"]) == _NO_VALUES else digest for it in texts}
-
-
-def _set_rate(group: dict[str, Any], rate: Any) -> None:
-    if isinstance(group["lr"], Tensor):
-        group["lr"].fill_(rate)
-    else:
-        group["lr"] = rate
 
 
 def _slots(holder: object, seen: set[int]) -> Iterator[_Slot]:
@@ -188,14 +193,14 @@ def values_at(function: _Function, steps: Iterable[int]) -> list[float | str]:
             return type(error).__name__
 
     try:
-        with _leaving_no_trace():
+        with leaving_no_trace():
             return without_effects(lambda: list(map(value, steps)))
     except HasEffectsError:
         return []
 
 
 @contextmanager
-def _leaving_no_trace() -> Iterator[None]:
+def leaving_no_trace() -> Iterator[None]:
     """A schedule may draw random numbers, which are seeded alike on all hosts in an update."""
     python, numpy = random.getstate(), np.random.get_state()
     with torch.random.fork_rng(devices=[]), warnings.catch_warnings():

@@ -6,7 +6,7 @@ The passes of that step only borrow the new values, because they may be thrown a
 """
 
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -62,12 +62,3 @@ class SettingsHistory:
 
     def of_step(self, log_step: int) -> Settings:
         return self.versions[sum(last_step < log_step for last_step in self._last_steps)]
-
-
-def rescale_learning_rates(
-    groups: Sequence[dict[str, Any]], before: Sequence[Mapping[str, Any]]
-) -> None:
-    """Keeps each rate at the same fraction of its `initial_lr`, which a scheduler has set."""
-    for group, old in zip(groups, before, strict=True):
-        if old.get("initial_lr") and "initial_lr" in group:
-            group["lr"] = old["lr"] * (group["initial_lr"] / old["initial_lr"])

@@ -1,7 +1,6 @@
 """Finds the learning-rate schedulers among the user's state, and steps them at each commit."""
 
 import inspect
-import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
@@ -74,18 +73,18 @@ class Schedulers:
         }
         #: Those that are left for their holders to step. A list is taken as it is.
         self._left = {k: v for it in self._held.values() for k, v in it.items() if chosen is None}
-        self._stepped = {k: v for k, v in stepped.items() if k not in self._left}
+        self.stepped = {k: v for k, v in stepped.items() if k not in self._left}
         #: Steps each, given the number of updates.
-        self.steps = {name: _step_function(name, each) for name, each in self._stepped.items()}
-        self._optimizers = optimizers
+        self.steps = {name: _step_function(name, each) for name, each in self.stepped.items()}
+        self._state, self._optimizers = state, optimizers
 
     @property
     def are_torchs_own(self) -> bool:
-        return all(type(each).__module__.startswith("torch.") for each in self._stepped.values())
+        return all(type(each).__module__.startswith("torch.") for each in self.stepped.values())
 
     def step(self, step: int) -> None:
         for name, function in self.steps.items():
-            listed = {k: v for k, v in self._held[name].items() if k in self._stepped}
+            listed = {k: v for k, v in self._held[name].items() if k in self.stepped}
             before = self._read(listed)
             function(step)
             for other, now in self._read(listed).items():
@@ -107,28 +106,26 @@ class Schedulers:
                         _LIST_THEM,
                     )
 
-    @property
-    def stepped_names(self) -> list[str]:
-        return list(self._stepped)
-
-    @contextmanager
-    def catching_up(self, updates: int) -> Iterator[None]:
-        """The block resets the schedulers. They are then stepped as often as they had been."""
-        # A run that began from another's checkpoint has gone on with that run's schedule.
-        counts = [getattr(each, "last_epoch", updates) for each in self._stepped.values()]
-        yield
-        with warnings.catch_warnings():
-            # PyTorch warns of a scheduler that is stepped before its optimizer.
-            warnings.simplefilter("ignore")
-            for step in range(1, max(counts, default=0) + 1):
-                self.step(step)
+    def of_script(self, names: Sequence[str]) -> list[LRScheduler]:
+        """The `LRScheduler`s in these entries that the script steps, if that takes no argument."""
+        seen: set[int] = set()
+        ours = [it for each in self.stepped.values() for it in _outermost(each, seen)]
+        seen.update(id(it) for each in ours for it in members_of(each))
+        entries = (self._state[name] for name in names if name not in self._left)
+        found = [it for each in entries for it in _outermost(each, seen)]
+        return [
+            each
+            for each in found
+            if not any(other is not each and _refers_to(other, each) for other in found)
+            if not any(map(_needs_argument, [each, *_outermost(vars(each), set())]))
+        ]
 
     @contextmanager
     def unchanged_by(self, culprit: str) -> Iterator[None]:
         """Refuses user code that steps a scheduler too, which would double its pace."""
-        before = self._read(self._stepped)
+        before = self._read(self.stepped)
         yield
-        for name, now in self._read(self._stepped).items():
+        for name, now in self._read(self.stepped).items():
             if now != before[name]:
                 raise refusal(
                     f"{culprit} changed state[{name!r}], a scheduler that Spareline also steps",
@@ -192,6 +189,20 @@ def _refers_to(holder: object, target: object, depth: int = _SEARCH_DEPTH) -> bo
         return any(_refers_to(item, target, depth - 1) for item in holder)
     items = holder if isinstance(holder, dict) else getattr(holder, "__dict__", {})
     return any(_refers_to(item, target, depth - 1) for item in items.values())
+
+
+def _outermost(holder: Any, seen: set[int], depth: int = _SEARCH_DEPTH) -> Iterator[LRScheduler]:
+    """The `LRScheduler` itself, or those in a wrapper."""
+    if id(holder) in seen or depth < 0 or isinstance(holder, Optimizer):
+        return
+    if isinstance(holder, LRScheduler):
+        seen.add(id(holder))
+        yield holder
+    elif isinstance(holder, list | tuple | dict):
+        for item in holder.values() if isinstance(holder, dict) else holder:
+            yield from _outermost(item, seen, depth - 1)
+    elif callable(getattr(holder, "step", None)):
+        yield from _outermost(getattr(holder, "__dict__", {}), seen, depth)
 
 
 def _without_members(schedulers: Mapping[str, Any]) -> dict[str, Any]:
