@@ -7,6 +7,7 @@ import json
 import os
 import subprocess
 import sys
+from copy import deepcopy
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from types import SimpleNamespace
@@ -278,6 +279,21 @@ def test_a_change_of_main_grad_must_be_declared(built, monkeypatch, tmp_path):
     gradient.clamp_(-1, 1)
     with pytest.raises(BadInputError, match="the loop changes `main_grad`"):
         run.step()
+
+
+def test_new_settings_give_the_first_update_the_new_schedules_rate(built, monkeypatch, tmp_path):
+    monkeypatch.setenv("SPARELINE_DIR", str(tmp_path))
+    monkeypatch.setattr("spareline.Part.declare", lambda *_: None)  # There is no group to repair.
+    chunks, optimizer, scheduler = built
+    trainer = MegatronRun(chunks, optimizer, scheduler, increment=1)._trainer
+    trainer.record_setup([])
+    scheduler.step(steps := scheduler.lr_warmup_steps + 2)
+    group, new = optimizer.param_groups[0], deepcopy(trainer.state.settings)
+    before = group["lr"]
+    new.initial["spareline.megatron_scheduler"]["dict"]["lr_decay_steps"] = steps + 1
+    trainer.update.change_settings(new, steps)
+    assert scheduler.num_steps == steps
+    assert group["lr"] == scheduler.get_lr(group) < before
 
 
 def test_wrong_arguments_are_refused(built):

@@ -19,6 +19,7 @@ from spareline.integrations.megatron.config import check_balanced, check_model, 
 from spareline.integrations.megatron.experts import ExpertBiases
 from spareline.integrations.megatron.weights import Weights
 from spareline.parallel import replica_group
+from spareline.state.schedules import Seekable
 
 # Megatron adds a few thousand to a seed, for each of its generators.
 _SEEDS = 2**62
@@ -192,11 +193,18 @@ class MegatronRun(Run):
         )
 
 
-class _Saved:
+class _Saved(Seekable):
     """The scheduler's count. Its own `load_state_dict` adds that to the count that it has."""
 
     def __init__(self, scheduler: Any) -> None:
         self._scheduler = scheduler
+
+    @property
+    def last_epoch(self) -> int:
+        return int(self._scheduler.num_steps)
+
+    def advance(self, count: int) -> None:
+        self._scheduler.step(count)
 
     def state_dict(self) -> Any:
         return self._scheduler.state_dict()
