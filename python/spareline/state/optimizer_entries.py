@@ -75,6 +75,10 @@ def belongs_to_a_part(path: str) -> bool:
     return path.rpartition(".")[2].startswith(_OF_PART)
 
 
+def without_part(path: str) -> str:
+    return path.rpartition(".")[0] if belongs_to_a_part(path) else path
+
+
 def may_take(name: str, paths: Collection[str], ours: Region, theirs: Region) -> bool:
     """Whether a rank takes entries with these tensors from the holder of another region."""
     if ours == theirs or not any(map(belongs_to_a_part, paths)):

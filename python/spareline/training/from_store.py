@@ -12,6 +12,7 @@ from spareline.data.loader import BatchLoader
 from spareline.data.source import Source
 from spareline.errors import OR_WEIGHTS_ONLY, refusal
 from spareline.heuristics import Check
+from spareline.state.copies import Copies
 from spareline.state.inheritance import Heir, Inheritance
 from spareline.state.state import State
 from spareline.training import recounted
@@ -22,10 +23,11 @@ def start_from(
 ) -> None:
     """Goes over the initial state. `own` is any batch of this rank's."""
     inheritance = Inheritance(state, heir, weights_only=origin.takes == "weights")
+    copies = Copies(state, heir.optimizers) if origin.takes == "weights" else None
     progress = origin.read(inheritance.add)
     inheritance.take_entries()
-    if origin.takes == "weights":
-        return
+    if copies is not None:
+        return copies.refill()
     earlier, points = inheritance.data(*progress), state.resume_points
     if origin.takes == "state":
         recounted.take_schedule(inheritance, state, heir)
