@@ -1,10 +1,16 @@
 """A sample that cannot be decoded costs no sound batch."""
 
+import os
+import signal
+import time
 from pathlib import Path
 
 import pytest
+from torch.utils.data import DataLoader
 
 from cluster import Cluster
+from spareline import BatchId
+from spareline.data.loader import BatchLoader
 
 SCRIPT = Path(__file__).with_name("bad_sample_script.py")
 OPTIONS = "--groups 2 --spares 1 --coordinators 1"
@@ -15,7 +21,22 @@ def get_past_it(cluster: Cluster) -> None:
     cluster.stop()
 
 
-def test_a_crash_of_a_loaders_worker_counts_against_the_batch_that_it_prefetched(cluster: Cluster):
+def test_a_crash_of_a_loaders_worker_counts_against_the_batch_that_it_prefetched():
+    def decode(samples: list[int]) -> int:
+        if samples == [5]:
+            os.kill(os.getpid(), signal.SIGKILL)
+        time.sleep(samples == [4])  # Meanwhile the other worker gets to the bad batch.
+        return samples[0]
+
+    loader = BatchLoader(DataLoader(range(99), num_workers=2, collate_fn=decode))
+    ids = [BatchId(0, batch, 0, 1, 1, 0) for batch in range(20)]
+    assert list(map(loader, ids[:5])) == [0, 1, 2, 3, 4]
+    with pytest.raises(RuntimeError, match="DataLoader worker"):
+        loader(ids[5])
+    assert list(map(loader, ids[6:])) == list(range(6, 20))
+
+
+def test_only_the_batch_that_crashes_a_loaders_worker_is_skipped(cluster: Cluster):
     cluster.launch(OPTIONS, SCRIPT, cluster.out, "workers", "crash")
     get_past_it(cluster)
     assert list(cluster.skipped()) == [(1, 20)]
@@ -43,7 +64,7 @@ def test_a_lone_group_skips_a_batch_only_while_others_work(cluster: Cluster, sou
     cluster.until("the bad batch was skipped", cluster.skipped)
     cluster.train(groups=1)
     (trouble := cluster.out / "trouble").touch()
-    cluster.until("the retries were used up", lambda: cluster.status()["retries"] > 5)
+    cluster.until("the retries were used up", lambda: cluster.status().get("retries", 0) > 5)
     trouble.unlink()
     cluster.train(groups=1)
     cluster.stop()
