@@ -10,6 +10,7 @@ The trainer's files change only by a replacement of that file, and only its owne
   records are renamed out of the claim, so one that wakes from a pause cannot put any in place.
 - A checkpoint is written into a scratch folder. The records then list the renames that put it in
   place, or that take an old one away. If their owner dies in between, the next one makes them.
+  The checkpoint, the records and the renames are each synced before the next of these begins.
 - The records of each step that has evaluated or saved are kept. After a rewind, the latest that led
   to the present weights apply, and the files of the other steps are set aside.
 - A run that continues another in the same folder begins with the records of that checkpoint.
@@ -43,6 +44,7 @@ from torch import Tensor
 from spareline import Run, tree
 from spareline.errors import refusal
 from spareline.integrations.branch import Branch
+from spareline.integrations.files import sync
 
 _TAKE_OVERS_MAX = 4
 
@@ -107,6 +109,7 @@ class _Moves(NamedTuple):
             elif os.path.lexists(source) and not os.path.lexists(target):
                 Path(target).parent.mkdir(parents=True, exist_ok=True)
                 _move(Path(source), Path(target))
+            sync(target)
         if self.scratch is not None:
             _remove(self.scratch)
 
@@ -278,6 +281,7 @@ class Records:
         if not self._has_claimed:  # A hook saves before its process has seen a step as main.
             if is_due := bool(self._from_rank_0(self._flag_unless_passed)):
                 write(path)
+                self._sync(path)
             return is_due
         scratch = self._from_rank_0(lambda: self._make_scratch(None if in_place else path)).decode()
         if scratch:
@@ -288,7 +292,7 @@ class Records:
                 # The next owner has removed the scratch folder.
                 if self._claim is None or self._owns():
                     raise
-            self._wait_for_ranks()
+            self._sync(staged)
             self._drop(path)
             self._files.append(_File(path, self._updates, self._latest))
             moves = _Moves() if in_place else _Moves([(staged, path)], scratch)
@@ -550,6 +554,7 @@ class Records:
             file.flush()
             os.fsync(file.fileno())
         partial.replace(path)
+        sync(path)
 
     def _decode(self, content: bytes) -> tuple[dict[str, str], dict[str, Any]]:
         header = json.loads(content[8 : 8 + int.from_bytes(content[:8], "little")])["__metadata__"]
@@ -581,6 +586,12 @@ class Records:
 
     def _step_in_file(self) -> int:
         return int(self._header().get("step", 0))
+
+    def _sync(self, path: str) -> None:
+        """A rank's part of a checkpoint may be only in the cache of its own machine."""
+        self._wait_for_ranks()
+        sync(path)
+        self._wait_for_ranks()
 
     def _wait_for_ranks(self) -> None:
         if device := _device_for_collectives():

@@ -8,6 +8,7 @@ from torchtitan.components.checkpointer import CheckpointManager
 from torchtitan.tools import filesystem
 
 from spareline.errors import refusal
+from spareline.integrations.files import sync
 
 #: The file in an export that has the id of its run.
 _OWNER = "spareline-run"
@@ -57,6 +58,8 @@ class Export:
         finally:
             self._checkpointer.folder = folder
         dist.barrier()
+        sync(draft)
+        dist.barrier()
         if is_first and not is_remote:
             self.check(step)
             if _owner(draft) != self._run_id:
@@ -64,6 +67,7 @@ class Export:
             if _owner(target) == self._run_id:
                 os.rename(target, os.path.join(drafts, "replaced"))
             os.rename(draft, target)  # This fails if another run has been faster.
+            sync(target)
             filesystem.rmtree(drafts)
         dist.barrier()
 
