@@ -88,6 +88,10 @@ class Adapter:
         """
         return self._loop.shared_evaluation.share(name, function)
 
+    def undoing_changes(self) -> AbstractContextManager[None]:
+        """For a hook that is called again. It copies the whole state, and puts it back after."""
+        return self._loop.follow_up.undoing_changes()
+
     def leave_step_owed(self) -> None:
         """The body skips what follows the latest step, so its end must not count as that work."""
         self._loop.follow_up.abandon()

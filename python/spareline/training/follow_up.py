@@ -6,8 +6,8 @@ If the owner is lost before, no further step commits until another group has had
 
 import logging
 import time
-from collections.abc import Callable
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 
 import torch
 
@@ -142,6 +142,17 @@ class FollowUp:
                 self._kept = None
                 kept.restore()
         self._hooked = step
+
+    @contextmanager
+    def undoing_changes(self) -> Iterator[None]:
+        flags = [(it, it.requires_grad) for it in self._trainer.setup.model.parameters()]
+        with closing(_Kept(self._trainer)) as kept:
+            try:
+                yield
+            finally:
+                for parameter, flag in flags:
+                    parameter.requires_grad_(flag)
+                kept.restore()
 
     def has_counted_twice(self) -> bool:
         """Whether a repeat of `on_step` has changed the state, so that its verdicts are void."""
