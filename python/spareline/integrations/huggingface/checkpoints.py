@@ -25,6 +25,10 @@ def saving_through(loop: Loop) -> Iterator[None]:
         path = loop.checkpoint_path(state.global_step)
 
         def write(staged: str) -> None:
+            # A step may be evaluated after its save. The trainer would look for it beside `staged`.
+            is_ranked = args.save_strategy != "no" and state.best_global_step
+            if is_ranked and os.path.exists(best := loop.checkpoint_path(state.best_global_step)):
+                state.best_model_checkpoint = best
             with (
                 replaced(trainer, "_get_output_dir", lambda trial: os.path.dirname(staged)),
                 replaced(trainer, "_push_from_checkpoint", lambda _: None),
