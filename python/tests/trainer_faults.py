@@ -136,6 +136,10 @@ def use_stub(monkeypatch, folder: Path) -> StubRun:
     monkeypatch.setenv("SPARELINE_DIR", str(folder))
     monkeypatch.setenv("SPARELINE_GROUPS", "1")
     monkeypatch.setattr("spareline.run.Connection", stub.connect)
+    monkeypatch.setattr(
+        "spareline.integrations.start._status",
+        lambda: {"run_id": f"{stub.id:016x}", "step": stub.step + stub.unused_steps},
+    )
     return stub
 
 

@@ -160,6 +160,12 @@ class Records:
         """Whether the main group has found, in this step, that another process has the records."""
         return self._is_superseded
 
+    def is_passed(self) -> bool:
+        """Whether another process has gone on without this one. Any rank may ask by itself."""
+        if self._has_claimed and self._claim is not None:
+            return not self._owns()
+        return self._step_in_file() > self._run.current_log_step
+
     def is_next(self, step: int) -> bool:
         """Whether this process is up to date, and the step is not one that is being replayed."""
         return step == self._latest + 1 and step > self._recorded
@@ -468,7 +474,7 @@ class Records:
             for it in map(_File._make, json.loads(header.get("files", "[]")))
             if it.log_step <= last and it.place(branch) == it.place(latest) == it.path
         ]
-        return values, files
+        return values | {"is_inherited": True}, files
 
     def _try_to_claim(self, *, is_lost: bool) -> bytes:
         self._claim = None

@@ -72,6 +72,8 @@ class Loop:
         options: Mapping[str, Any],
         set_main: Callable[[bool], None],
         reporters: list[TrainerCallback],
+        *,
+        began_as_main: bool,
     ) -> None:
         self._trainer, self._model, self._options = trainer, model, options
         self._set_main, self._reporters = set_main, reporters
@@ -97,7 +99,9 @@ class Loop:
         self._steps_observed = 0
         #: The latest step whose log, evaluation and save a main group is known to have finished.
         self._observed = 0
-        self._was_elected = False
+        self._began_as_main, self._was_elected = began_as_main, False
+        #: Whether the hook that is being called may save. `None` leaves it to the main process.
+        self._hook_saves: bool | None = None
         #: For each step that logged a loss, the sum of all losses until then.
         self._logged_totals: list[tuple[int, float]] = []
         #: The step with which a hook at the start of an epoch has asked to end.
@@ -106,7 +110,7 @@ class Loop:
         self._place: dict[str, bool] | None = None
         #: The latest step that this process has observed, and what the callbacks asked for in it.
         self._own_requests: dict[int, dict[str, bool]] = {}
-        self.is_running = False
+        self.is_running = self.has_ended = False
 
         self._call_at_commit("on_epoch_begin")
         if self._committers:
@@ -239,6 +243,10 @@ class Loop:
         is_early = self._totals["step"] < self._state.max_steps
         if self._trainer.control.should_training_stop and is_early and self.run.is_main_group:
             self.run.stop()
+
+    def may_save(self) -> bool:
+        is_its_turn = self.run.is_main if self._hook_saves is None else self._hook_saves
+        return is_its_turn and not self.run.is_warmup_pass and not self.records.is_passed()
 
     def resign(self) -> None:
         self._set_main(False)
@@ -419,28 +427,56 @@ class Loop:
             # The trainer would divide all of the run's tokens by the age of this process.
             self._start_time = time.time()
             self._trainer._initial_num_input_tokens_seen = self._totals["tokens"]
-        # Callbacks open their logs in `on_train_begin`, if they are on the main process. At the
-        # start no process was. The call must not reset what they have counted since.
+        # Callbacks open their logs in `on_train_begin`, if they are on the main process. The call
+        # must not reset what they have counted since.
         counted = self.save_records()
         with self.run.evaluating(), self._inputs.loading():
-            self._call("on_train_begin", self._observers + self._reporters)
+            self._repeat("on_train_begin")
+            self._call("on_train_begin", self._reporters)
             if self._state.global_step == 1:
                 for logs in self._state.log_history:  # These are from `eval_on_start`.
                     self._log_initial(logs)
         self.load_records(counted)
+        if self._state.global_step == 1 and not self.run.adapter.is_sharded:
+            self._seek(0)
+            for logs in filter(_is_evaluation, self._state.log_history):
+                if logs["step"] == 0:
+                    self._repeat("on_evaluate", metrics=_without_step(logs))
+            self._seek(1)
         self._handler.callbacks += self._reporters
         return True
+
+    def _repeat(self, hook: str, **extra: Any) -> None:
+        """Gives the callbacks what the first main process has had. The model has moved on since."""
+        callbacks = [it for it in self._observers if overrides(it, TrainerCallback, hook)]
+        if self._began_as_main or not callbacks:
+            return
+        are_known = all(type(it).__module__.startswith("transformers.") for it in callbacks)
+        with (
+            self.run.evaluating(),
+            self._inputs.loading(),
+            nullcontext() if are_known else self.run.adapter.undoing_changes(),
+            replaced(self, "_hook_saves", False),
+            # The other ranks are not there to gather the weights.
+            replaced(self._trainer, "save_model", lambda *_, **__: None),
+        ):
+            self._call(hook, callbacks, **extra)
 
     def _log_initial(self, logs: dict[str, Any]) -> None:
         step = self._state.global_step
         self._seek(0)
-        self._call("on_log", self._reporters, logs={k: v for k, v in logs.items() if k != "step"})
+        self._call("on_log", self._reporters, logs=_without_step(logs))
         self._seek(step)
 
     def _begin_epoch(self, epoch: int) -> None:
         self._seek(epoch * self._steps_per_epoch)
         self._trainer.control.should_training_stop = False
-        self._call("on_epoch_begin")
+        # After a restore, no process is the main one until the next commit.
+        is_first = self.run.group == 0 and self._args.process_index == 0
+        is_its_turn = self.run.is_main or (is_first and not self._steps_observed)
+        has_its_weights = self._state.global_step == self._totals["step"]
+        with replaced(self, "_hook_saves", is_its_turn and has_its_weights):
+            self._call("on_epoch_begin")
         if self._trainer.control.should_training_stop:
             self._stops_at = self._state.global_step + 1
 
@@ -545,6 +581,10 @@ def _saved_states(callbacks: list[Any]) -> dict[str, Any]:
 
 def _requests(control: TrainerControl) -> dict[str, bool]:
     return {it: bool(getattr(control, it)) for it in _REQUESTS}
+
+
+def _without_step(line: Mapping[str, Any]) -> dict[str, Any]:
+    return {key: value for key, value in line.items() if key != "step"}
 
 
 def _is_evaluation(line: Mapping[str, Any]) -> bool:

@@ -1,23 +1,27 @@
 """The Hugging Face `Trainer`, with Spareline's loop in place of its own."""
 
 import logging
-from collections.abc import Iterator
-from contextlib import contextmanager
-from functools import partial
+from contextlib import AbstractContextManager, nullcontext
+from functools import partial, wraps
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import transformers
 
 from spareline import Run
 from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
+from spareline.integrations.files import syncing_changes
 from spareline.integrations.hooks import deferring, replaced
 from spareline.integrations.huggingface.arguments import check_arguments, check_overrides
 from spareline.integrations.huggingface.checkpoints import saving_through
 from spareline.integrations.huggingface.loop import Loop
 from spareline.integrations.records import has_records
+from spareline.integrations.start import Start, is_in_charge_after
 from spareline.world import data_parallel_size
+
+_MAIN_GROUP_HOOKS = ("on_log", "on_evaluate", "on_save")
 
 _log = logging.getLogger(__name__)
 
@@ -30,8 +34,20 @@ class Trainer(transformers.Trainer):
     """
 
     _loop: Loop | None = None
-    #: Whether this process logs and saves. `None` outside training, when its rank decides.
+    #: Whether this process logs and saves. `None` before the loop, when `_start` decides.
     _is_main: bool | None = None
+    _start: Start | None = None
+    #: Whether the loop has ended, and has left the files to another group.
+    _has_left = False
+
+    @wraps(transformers.Trainer.__init__)  # type: ignore[misc]
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        # Any group may become the main one, so each rank 0 prepares for that, as for the Hub.
+        super().__init__(*args, **kwargs)
+        self._start = Start()
+        self._start.elect(self.args.output_dir or "")
+        self._show_who_is_main()
+        vars(self.callback_handler)["call_event"] = self._call_event
 
     @property
     def run(self) -> Run:
@@ -59,8 +75,9 @@ class Trainer(transformers.Trainer):
             )
         load = partial(self._get_training_data, self.get_train_dataloader)
         check_overrides(self, Trainer)
+        self._hold_back_reporters()
         with (
-            self._electing(),
+            self._saving_only_if_main(),
             deferring(),
             replaced(self, "get_train_dataloader", load),
             replaced(self.callback_handler, "on_step_begin", self._begin_step),
@@ -72,10 +89,21 @@ class Trainer(transformers.Trainer):
         return super().get_total_train_batch_size(args) // ranks * data_parallel_size((0, ranks))
 
     def is_world_process_zero(self) -> bool:
-        return super().is_world_process_zero() if self._is_main is None else self._is_main
+        if self._is_main is not None:
+            return self._is_main
+        return super().is_world_process_zero() and (self._start is None or self._start.is_main)
 
     def is_local_process_zero(self) -> bool:
         return self.is_world_process_zero()
+
+    def save_model(self, output_dir: str | None = None, *args: Any, **kwargs: Any) -> None:
+        """The ranks of a sharded model gather its weights together, whether or not one writes."""
+        if self._has_left:
+            _log.warning("save_model() writes nothing here, since this is not the main group")
+        elif (writes := self._may_save()) or self.args.world_size > 1:
+            folder = output_dir or self.args.output_dir or ""
+            with self._saving_only_if_main(), syncing_changes(folder) if writes else nullcontext():
+                super().save_model(output_dir, *args, **kwargs)
 
     def evaluation_loop(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
         alone = partial(super().evaluation_loop, dataloader, *args, **kwargs)
@@ -102,10 +130,42 @@ class Trainer(transformers.Trainer):
 
     def _run_epoch(self, *_: Any, model: Any = None, **options: Any) -> None:
         """Runs all epochs, because a host may join in any of them."""
-        self._loop = Loop(self, model, options, self._set_main, self._reporters)
-        with saving_through(self._loop):
-            self._loop.train()
+        assert self._start is not None
+        self._start.let_main_join_first()
+        began_as_main = self.is_world_process_zero()
+        self._set_main(False)
+        self._loop = Loop(
+            self, model, options, self._set_main, self._reporters, began_as_main=began_as_main
+        )
+        try:
+            with saving_through(self._loop):
+                self._loop.train()
+        except BaseException as error:
+            self._has_left = not is_in_charge_after(error, self._loop.run)
+            self._set_main(self.args.process_index == 0 and not self._has_left)
+            raise
+        finally:
+            self._loop.has_ended = True
         self.control.should_training_stop = True
+
+    def _call_event(self, hook: str, args: Any, state: Any, control: Any, **kwargs: Any) -> Any:
+        if self._loop is None:
+            self._show_who_is_main()
+            # The hooks of a sharded model may call collectives, which a new rank must repeat.
+            is_left_out = args.world_size == 1 and not self.state.is_world_process_zero
+            if is_left_out and hook in _MAIN_GROUP_HOOKS:
+                return control
+        handler: Any = self.callback_handler
+        return type(handler).call_event(handler, hook, args, state, control, **kwargs)
+
+    def _may_save(self) -> bool:
+        if self._loop is None or self._loop.has_ended:
+            return self.is_world_process_zero()
+        return self._loop.may_save()
+
+    def _saving_only_if_main(self) -> AbstractContextManager[object]:
+        """The arguments are pickled with each checkpoint, so only their class can be changed."""
+        return patch.object(type(self.args), "should_save", property(lambda _: self._may_save()))
 
     def _begin_step(self, *arguments: Any) -> Any:
         if self._loop is None:
@@ -118,17 +178,17 @@ class Trainer(transformers.Trainer):
 
     def _set_main(self, is_main: bool) -> None:
         self._is_main = is_main
-        self.state.is_world_process_zero = self.state.is_local_process_zero = is_main
+        self._show_who_is_main()
 
-    @contextmanager
-    def _electing(self) -> Iterator[None]:
+    def _show_who_is_main(self) -> None:
+        state = self.state
+        state.is_world_process_zero = state.is_local_process_zero = self.is_world_process_zero()
+
+    def _hold_back_reporters(self) -> None:
         """Holds back the callbacks that open a log, until this process is the one that logs."""
         callbacks = self.callback_handler.callbacks
         self._reporters = [each for each in callbacks if _is_reporter(each)]
         callbacks[:] = [each for each in callbacks if not _is_reporter(each)]
-        self._is_main = False
-        yield
-        self._is_main = None
 
     def _get_training_data(self, get_loader: Any) -> TrainingData:
         with replaced(self.accelerator, "prepare_data_loader", lambda loader, **_: loader):

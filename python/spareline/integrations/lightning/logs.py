@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import torch
-from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
+from lightning.pytorch.loggers import CSVLogger
 from torch import Tensor
 
 from spareline.errors import refusal
@@ -146,16 +146,6 @@ class HeldLogs:
         self._log(call.hook, call.name, call.value, **options)
 
 
-def versions_of(trainer: Any) -> list[Any]:
-    """Each process would take the next free folder, `version_N`, for these loggers."""
-    return [logger.version for logger in _with_versions(trainer)]
-
-
-def set_versions(trainer: Any, versions: list[Any]) -> None:
-    for logger, version in zip(_with_versions(trainer), versions, strict=False):
-        logger._version = version
-
-
 def reopen(trainer: Any) -> None:
     """Call it on becoming the main process. A CSVLogger would delete the rows that it finds."""
     for logger in trainer.loggers:
@@ -164,16 +154,15 @@ def reopen(trainer: Any) -> None:
             kept = path.with_name("metrics.csv.kept")
             if path.exists() and not kept.exists():
                 path.replace(kept)
-            logger._experiment = None
+            hparams, logger._experiment = getattr(logger._experiment, "hparams", {}), None
+            vars(logger.experiment)["hparams"] = hparams
             if kept.exists():
                 with kept.open(newline="") as file:
-                    logger.experiment.metrics += csv.DictReader(file)
+                    for row in csv.DictReader(file):
+                        row.pop(None, None)  # Those of its values that the header lacks.
+                        logger.experiment.metrics.append(row)
                 logger.save()
                 kept.unlink()
-
-
-def _with_versions(trainer: Any) -> list[Any]:
-    return [each for each in trainer.loggers if isinstance(each, CSVLogger | TensorBoardLogger)]
 
 
 def _detached(value: Any) -> Any:

@@ -17,13 +17,18 @@ from typing import Any
 
 import torch
 from lightning.pytorch import Callback, LightningModule
-from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint, WeightAveraging
+from lightning.pytorch.callbacks import (
+    EarlyStopping,
+    ModelCheckpoint,
+    OnExceptionCheckpoint,
+    WeightAveraging,
+)
 from lightning.pytorch.loggers.utilities import _log_hyperparams
 from lightning.pytorch.trainer import call as hook_calls
 from torch import Tensor
 from torchmetrics import Metric
 
-from spareline import Commit, Run
+from spareline import Commit, Run, SparelineError
 from spareline.data.microbatches import Place, by_place
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.batches import TrainingData
@@ -40,11 +45,13 @@ from spareline.integrations.hooks import (
 from spareline.integrations.inputs import Inputs
 from spareline.integrations.lightning import logs
 from spareline.integrations.lightning.averaging import Average
+from spareline.integrations.lightning.folders import Folders, is_in_folder, state_for
 from spareline.integrations.lightning.modes import Modes
 from spareline.integrations.lightning.position import Position
 from spareline.integrations.lightning.support import check_prepared
 from spareline.integrations.lightning.validation import SharedValidation
 from spareline.integrations.records import Records
+from spareline.integrations.start import Start
 from spareline.state.extras import Counters
 from spareline.state.model import exclude_from_state
 
@@ -60,6 +67,7 @@ _IN_A_PASS = (
     "backward",
     "on_after_backward",
 )
+_START_HOOKS = ("on_fit_start", "on_train_start")
 _READ_ONCE = (
     "train_dataloader",
     "accumulate_grad_batches",
@@ -92,16 +100,20 @@ class _MicroBatches:
 
 
 class Loop:
-    NOT_REWOUND: tuple[str, ...] = ("versions", "folders", "observed")
+    NOT_REWOUND: tuple[str, ...] = ("command", "versions", "log_roots", "folders", "observed")
 
     def __init__(
         self,
         trainer: Any,
         data: TrainingData,
         set_main: Callable[[bool], None],
+        start: Start,
+        folders: Folders,
+        early_saves: list[tuple[str, Callable[[str], None]]],
         *,
         is_sharded: bool,
     ) -> None:
+        self._start, self._folders, self._early_saves = start, folders, early_saves
         self._trainer, self._data, self._set_main = trainer, data, set_main
         self._module, self._fit = trainer.lightning_module, trainer.fit_loop
         check_prepared(trainer, data.loader)
@@ -121,7 +133,9 @@ class Loop:
         self._steps_observed = 0
         #: The latest end of an epoch or of training whose validation and save have finished.
         self._observed = 0
-        self._was_main = self._was_elected = False
+        self._was_main, self._was_elected = False, start.is_main
+        #: Whether the hook that is being called is meant for earlier weights.
+        self._is_late = False
         self._is_validation_checked = False
         self._recorded = ""
         #: Whether this process has missed a step since its latest validation.
@@ -345,6 +359,10 @@ class Loop:
         elif callback.monitor is None or callback.monitor in metrics:
             save(trainer, metrics)
 
+    @property
+    def may_save(self) -> bool:
+        return self.run.is_main_group and not self._is_late
+
     def note_save(self, path: str) -> None:
         """A callback notes its latest file only once that is saved, too late for the records."""
         for it in self._checkpointers():
@@ -356,13 +374,15 @@ class Loop:
     def _kept_now(self) -> set[str]:
         """Those that go once another has replaced them. A subclass may want to keep them."""
         plain = (it for it in self._checkpointers() if type(it) is ModelCheckpoint)
-        return _files_of(it for it in plain if it.save_top_k > 0)
+        rotating = (it for it in plain if it.save_top_k > 0)
+        return {path for it in rotating for path in _files_of([it]) if is_in_folder(it, path)}
 
     def _remove_replaced(self) -> None:
         """The main process may have died between a save and the removal that follows it."""
         replaced, self._replaced = self._replaced, []
         for path in replaced:
-            if path not in _files_of(self._checkpointers()) and self.records.has(path):
+            is_ours = any(is_in_folder(it, path) for it in self._checkpointers())
+            if is_ours and path not in _files_of(self._checkpointers()) and self.records.has(path):
                 self._trainer.strategy.remove_checkpoint(path)
 
     def _link(self, trainer: Any, path: str, link: str) -> None:
@@ -378,7 +398,7 @@ class Loop:
 
         if not self.is_running or "://" in link:
             ModelCheckpoint._link_checkpoint(trainer, path, link)
-        elif self.run.is_main_group and os.path.abspath(path) != os.path.abspath(link):
+        elif self.may_save and os.path.abspath(path) != os.path.abspath(link):
             with self.run.evaluating():
                 self.records.save(link, write)
 
@@ -411,6 +431,20 @@ class Loop:
         self._remove_replaced()
         self._checks.accept_changes()
         self._after_commit.enter_context(self._logs.releasing(commit.stats))
+        self._after_commit.enter_context(self._saving_on_exception())
+
+    @contextmanager
+    def _saving_on_exception(self) -> Iterator[None]:
+        """Lightning calls `on_exception` only once this process has left the run."""
+        try:
+            yield
+        except Exception as error:
+            is_sound = not (isinstance(error, SparelineError) or self.run.adapter.is_sharded)
+            callbacks = [it for it in self._trainer.checkpoint_callbacks if _saves_on_exception(it)]
+            if callbacks and is_sound and self.run.is_main:
+                for callback in callbacks:
+                    callback.on_exception(self._trainer, self._module, error)
+            raise
 
     @contextmanager
     def validating_batch(self) -> Iterator[None]:
@@ -439,6 +473,8 @@ class Loop:
         self._logs.discard()
         if not run.is_warmup_pass or run.id is None:
             self._epochs.reach(self._position.epoch_of(step))
+        if not run.is_warmup_pass:
+            self._make_early_saves()
         self._position.before_step(step)
         for callback in trainer.checkpoint_callbacks:
             # A host that has just joined must not take the previous step for one to save.
@@ -459,6 +495,13 @@ class Loop:
         if not run.is_main_group:
             trainer.should_stop = False
         self.stop_if_asked()
+
+    def _make_early_saves(self) -> None:
+        while self._early_saves:
+            if self.run.current_log_step == 1 and self.run.group == 0:
+                with self.run.evaluating(math.inf):
+                    self.records.save(*self._early_saves[0])
+            del self._early_saves[0]
 
     def _train_on(self, batch: Any, step: int, place: Place) -> None:
         """An absent group's micro-batch gets the `batch_idx` that it would have had there."""
@@ -605,9 +648,24 @@ class Loop:
         self._logs.discard()
         self._trainer._logger_connector.reset_results()
         self._position.before_epoch(epoch)
-        with self._modes.allowing_changes():
+        step = self._progress["step"]
+        is_late = step > 0 and epoch <= self._position.epoch_of(step)
+        with (
+            self._modes.allowing_changes(),
+            replaced(self, "_is_late", is_late),
+            self._as_a_start_hook() if self.run.is_warmup_pass else nullcontext(),
+        ):
             self._fit.on_advance_start()
         self._inputs.check()
+
+    @contextmanager
+    def _as_a_start_hook(self) -> Iterator[None]:
+        self._set_main(self._start.is_main)
+        try:
+            with replaced(self, "is_running", False):
+                yield
+        finally:
+            self._set_main(False)
 
     def resign(self) -> None:
         self._was_main = False
@@ -626,24 +684,30 @@ class Loop:
             self._was_elected = True
             if trainer.enable_autolog_hparams:
                 _log_hyperparams(trainer)
-            # Callbacks open their logs in these hooks, if they are on the main process. At the
-            # start no process was. The calls must not reset what they have counted since.
-            counted = self.save_records()
-            for callback in self._observers:
-                if not type(callback).__module__.startswith("lightning."):
-                    callback.on_fit_start(trainer, self._module)
-                    callback.on_train_start(trainer, self._module)
-            self.load_records(counted)
+            self._repeat_start_hooks()
+
+    def _repeat_start_hooks(self) -> None:
+        """Callbacks open their logs there if they are on the main process, which this was not."""
+        trainer, module = self._trainer, self._module
+        own = (it for it in self._observers if not type(it).__module__.startswith("lightning."))
+        callbacks = [it for it in own if any(overrides(it, Callback, h) for h in _START_HOOKS)]
+        if not callbacks:
+            return
+        counted = self.save_records()
+        without_saves = replaced(trainer, "save_checkpoint", lambda *_, **__: None)
+        with self.run.adapter.undoing_changes(), without_saves:
+            for callback in callbacks:
+                callback.on_fit_start(trainer, module)
+                callback.on_train_start(trainer, module)
+        self.load_records(counted)
 
     def save_records(self) -> dict[str, Any]:
         trainer, checkpointers = self._trainer, self._checkpointers()
-        return {
+        return self._folders.save() | {
             "callbacks": {each.state_key: each.state_dict() for each in self._observers},
-            "folders": {it.state_key: it.dirpath and str(it.dirpath) for it in checkpointers},
             "latest_files": {it.state_key: it._last_checkpoint_saved for it in checkpointers},
             "replaced_files": self._replaced,
             "metrics": dict(trainer._logger_connector._callback_metrics),
-            "versions": logs.versions_of(trainer),
             # Any other stop is in the run's log, and no longer holds once the run is reopened.
             "waits_to_stop": trainer.should_stop and not self._is_stopping(),
             "observed": self._observed,
@@ -651,7 +715,7 @@ class Loop:
 
     def load_records(self, records: dict[str, Any]) -> None:
         trainer = self._trainer
-        logs.set_versions(trainer, records["versions"])
+        self._folders.load(records)
         trainer.should_stop |= records.get("waits_to_stop", False)
         self._loaded_metrics = records.get("metrics", {})
         trainer._logger_connector._callback_metrics.update(self._loaded_metrics)
@@ -659,9 +723,9 @@ class Loop:
         for callback in self._observers:
             if saved := records["callbacks"].get(key := callback.state_key):
                 if isinstance(callback, ModelCheckpoint):
-                    callback.dirpath = records.get("folders", {}).get(key, saved["dirpath"])
-                    callback._last_checkpoint_saved = records.get("latest_files", {}).get(key, "")
-                    saved = saved | {"dirpath": callback.dirpath}
+                    latest = records.get("latest_files", {}).get(key, "")
+                    callback._last_checkpoint_saved = latest * is_in_folder(callback, latest)
+                    saved = state_for(callback, saved)
                 elif isinstance(callback, EarlyStopping):
                     saved = saved | {"patience": callback.patience}
                 callback.load_state_dict(saved)
@@ -690,6 +754,11 @@ def _keep_only(callback: ModelCheckpoint, exists: Callable[[str], bool]) -> None
         callback.best_k_models, callback.kth_best_model_path = left, ""
         callback.best_model_path = ranked[0] if ranked else ""
         callback.best_model_score = left.get(callback.best_model_path)
+
+
+def _saves_on_exception(callback: Callback) -> bool:
+    is_asked_to = getattr(callback, "save_on_exception", False)
+    return is_asked_to or isinstance(callback, OnExceptionCheckpoint)
 
 
 def _has_commit_hook(callback: Callback | LightningModule) -> bool:

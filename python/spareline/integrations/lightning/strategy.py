@@ -22,9 +22,12 @@ from spareline._native import own_folder
 from spareline.connection import host_folder
 from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
+from spareline.integrations.files import sync
 from spareline.integrations.hooks import replaced
+from spareline.integrations.lightning.folders import Folders
 from spareline.integrations.lightning.loop import Loop
 from spareline.integrations.lightning.support import can_rename, check_trainer, in_foreground
+from spareline.integrations.start import Start, is_in_charge_after
 from spareline.parallel import replica_group
 
 
@@ -36,8 +39,18 @@ class _Strategy(Strategy):
     _shuffles = False
     _loop: Loop | None = None
     _data: TrainingData | None = None
-    #: Whether this process logs and saves. `None` outside `fit`, when its rank decides.
+    #: Whether this process logs and saves. `None` before the loop, when `_start` decides.
     _is_main: bool | None = None
+    #: Whether the loop has ended, and has left the files to another group.
+    _has_left = False
+    _folders: Folders | None = None
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._start = Start()
+        #: The start hooks' distributed checkpoints. A new rank must repeat the collectives of its
+        #: group's set-up, so one group cannot write them alone until it has its first batch.
+        self._early_saves: list[tuple[str, Callable[[str], None]]] = []
 
     @property
     def run(self) -> Run:
@@ -58,7 +71,11 @@ class _Strategy(Strategy):
 
     @property
     def is_global_zero(self) -> bool:
-        return self._group_rank() == 0 if self._is_main is None else self._is_main
+        if self._is_main is not None:
+            return self._is_main
+        # Training may have begun without this process, and then its loggers must stop too.
+        self._show_rank(is_main := self._group_rank() == 0 and self._start.is_main)
+        return is_main
 
     def setup_environment(self) -> None:
         trainer = self._trainer
@@ -67,9 +84,19 @@ class _Strategy(Strategy):
                 raise refusal("a process can call fit() only once", "start another run")
             check_trainer(trainer, is_sharded=self._is_sharded)
         super().setup_environment()
+        if self._loop is None:
+            self._start.elect(trainer.default_root_dir)
+            self._folders = self._folders or Folders(trainer)
+            self._folders.note_names()
+            self._folders.share_versions(self._start)
+        self._show_rank(self.is_global_zero)
         if trainer.state.fn == TrainerFn.FITTING:
-            self._set_main(False)
             vars(trainer.fit_loop)["run"] = partial(self._fit, trainer)
+
+    def teardown(self) -> None:
+        """After an exception, the loggers have flushed by now."""
+        self._show_rank(self.is_global_zero)
+        super().teardown()
 
     def process_dataloader(self, dataloader: object) -> object:
         trainer = self._trainer
@@ -104,7 +131,10 @@ class _Strategy(Strategy):
     def validation_step(self, *args: Any, **kwargs: Any) -> Any:
         loop = self._running_loop()
         with nullcontext() if loop is None else loop.validating_batch():
-            return super().validation_step(*args, **kwargs)
+            output = super().validation_step(*args, **kwargs)
+        if self._loop is None:
+            self._show_rank(self.is_global_zero)
+        return output
 
     def load_checkpoint(self, *args: Any, **kwargs: Any) -> dict[str, Any]:
         if self._trainer.state.fn == TrainerFn.FITTING:
@@ -117,7 +147,8 @@ class _Strategy(Strategy):
 
     def save_checkpoint(self, checkpoint: Any, filepath: Any, storage_options: Any = None) -> None:
         write = partial(super().save_checkpoint, checkpoint, storage_options=storage_options)
-        with self._changing_files(partial(write, filepath)) as (loop, renames):
+        directly = partial(self._save_outside_loop, str(filepath), write)
+        with self._changing_files(directly) as (loop, renames):
             if loop is not None:
                 loop.note_save(str(filepath))
                 loop.records.save(str(filepath), write, in_place=not renames)
@@ -128,19 +159,40 @@ class _Strategy(Strategy):
             if loop is not None:
                 loop.records.remove(str(filepath), None if renames else remove)
 
+    def _save_outside_loop(self, path: str, write: Callable[[str], None]) -> None:
+        is_distributed = getattr(self, "_save_distributed_checkpoint", False)
+        is_early = self._loop is None or self._loop.run.is_warmup_pass
+        if is_distributed and is_early and self._trainer.state.fn == TrainerFn.FITTING:
+            self._early_saves.append((path, write))
+            return
+        with replaced(self, "_checkpoint_io", in_foreground(self.checkpoint_io)):
+            write(path)
+        if is_distributed or self.is_global_zero:
+            sync(path)
+
     def _fit(self, trainer: Any) -> None:
         fit = trainer.fit_loop
         fit.setup_data()
         if fit.skip:
             return
-        assert self._data is not None
+        assert self._data is not None and self._folders is not None
         fit.reset()
         fit.on_run_start()
         # On SIGTERM Lightning would stop training. Spareline hands this host's slot to a spare.
         trainer._signal_connector.teardown()
-        self._loop = Loop(trainer, self._data, self._set_main, is_sharded=self._is_sharded)
-        self._loop.train()
-        self._is_main = None
+        if self.is_global_zero:
+            for logger in trainer.loggers:
+                logger.save()
+        self._set_main(False)
+        self._start.let_main_join_first()
+        parts = self._data, self._set_main, self._start, self._folders, self._early_saves
+        self._loop = Loop(trainer, *parts, is_sharded=self._is_sharded)
+        try:
+            self._loop.train()
+        except BaseException as error:
+            self._has_left = not is_in_charge_after(error, self._loop.run)
+            self._is_main = self._group_rank() == 0 and not self._has_left
+            raise
         fit.on_run_end()
 
     @contextmanager
@@ -149,8 +201,8 @@ class _Strategy(Strategy):
     ) -> Iterator[tuple[Loop | None, bool]]:
         """Yields the loop if its records must make the change, and whether they can rename."""
         loop = self._running_loop()
-        if loop is None or not loop.run.is_main_group:
-            if loop is None and self._is_main is None:
+        if loop is None or not loop.may_save:
+            if loop is None and not self._has_left:
                 outside_fit()
             yield None, False
             return
@@ -164,6 +216,9 @@ class _Strategy(Strategy):
 
     def _set_main(self, is_main: bool) -> None:
         self._is_main = is_main
+        self._show_rank(is_main)
+
+    def _show_rank(self, is_main: bool) -> None:
         _set_logging_rank(0 if is_main else max(1, self._group_rank()))
 
     @property
@@ -191,6 +246,7 @@ class SparelineStrategy(_Strategy, SingleDeviceStrategy):
     def __init__(self) -> None:
         super().__init__()
         self._preparing_data = ExitStack()
+        self._show_rank(self.is_global_zero)
 
     def setup_environment(self) -> None:
         super().setup_environment()
@@ -209,8 +265,8 @@ class SparelineStrategy(_Strategy, SingleDeviceStrategy):
         """Lightning calls this right after `prepare_data`."""
         self._preparing_data.close()
 
-    def _set_main(self, is_main: bool) -> None:
-        super()._set_main(is_main)
+    def _show_rank(self, is_main: bool) -> None:
+        super()._show_rank(is_main)
         self.global_rank = 0 if is_main else 1
 
 
@@ -226,13 +282,13 @@ class SparelineModelParallelStrategy(_Strategy, ModelParallelStrategy):
     def __init__(self, data_parallel_size: Any = "auto", tensor_parallel_size: Any = 1, **kw: Any):
         super().__init__(data_parallel_size, tensor_parallel_size, **kw)
         self.cluster_environment = _GroupEnvironment()
+        self._show_rank(self.is_global_zero)
 
     def _setup_distributed(self) -> None:
         if replica_group.current() is None:
             device = self.root_device if self.root_device.type == "cuda" else None
             backend = self._process_group_backend or (None if device else "gloo")
             init_process_group(backend, timeout=self._timeout, device_id=device)
-        _set_logging_rank(self._group_rank())
         if self._data_parallel_size == "auto" and self._tensor_parallel_size != "auto":
             self._data_parallel_size = self.world_size // self._tensor_parallel_size
 

@@ -1,0 +1,114 @@
+"""Elects the process that writes a trainer's files outside the training loop.
+
+Every process runs the script from its top, on the initial weights, also one that starts days
+later. The leader names a main group only with a step, and a process joins only after its start
+hooks. So it asks for the run's status. If no step has committed, it may take a lock in the
+trainer's folder. The holder is the main process until it begins to train, or another has a step.
+"""
+
+import fcntl
+import json
+import logging
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+from spareline import Run
+from spareline.connection import host_name, setting
+from spareline.errors import ExitReason, RunExit
+from spareline.parallel import replica_group
+
+_FIRST_SLOT = "g0r0"
+# The coordinators may start after the workers.
+_STATUS_WAIT_S = 120
+# A main process that is slower than this may get another group than the first.
+_HEAD_START_S = 30
+
+_log = logging.getLogger(__name__)
+
+
+class Start:
+    def __init__(self) -> None:
+        #: The run's own folder inside the trainer's, from `elect` on.
+        self.folder: Path | None = None
+        self._run_id: str | None = None
+        self._is_candidate, self._has_lost = True, False
+        self._ask()
+
+    @property
+    def is_main(self) -> bool:
+        """Until `elect`, it is true wherever that could succeed. Outside a run it always is."""
+        if self._is_candidate and self.folder is not None:
+            self._is_candidate = not any(self.folder.glob("claim-*"))
+        return self._is_candidate
+
+    def elect(self, trainers_folder: str) -> None:
+        if self._run_id is None or self.folder is not None or "://" in trainers_folder:
+            return
+        self.folder = Path(trainers_folder).absolute() / f"_spareline-{self._run_id}"
+        if self.is_main and not self._had_joined and replica_group.current() is not None:
+            self._ask()
+        if self.is_main and not _lock_until_exit(self.folder / "start"):
+            self._is_candidate, self._has_lost = False, True
+        if self._is_candidate and not self._had_joined and setting("COORDINATORS"):
+            # It has opened the logs, so it should stay the main process.
+            os.environ["SPARELINE_SLOT"] = _FIRST_SLOT
+
+    def let_main_join_first(self) -> None:
+        """Unless the launcher deals out the slots, the first process to join gets the first."""
+        deadline = time.monotonic() + _HEAD_START_S
+        while self._has_lost and time.monotonic() < deadline and _status().get("hosts") == []:
+            time.sleep(2)
+
+    def _ask(self) -> None:
+        self._had_joined = replica_group.current() is not None
+        status = _status()
+        self._run_id = status.get("run_id")
+        if self._had_joined:
+            slots = {it["name"]: it["slot"] for it in status.get("hosts", ())}
+            is_first = slots.get(host_name()) == {"group": 0, "rank": 0}
+        else:
+            is_first = setting("SLOT") in (None, _FIRST_SLOT)
+        self._is_candidate = is_first and status.get("step") == 0
+
+
+def is_in_charge_after(error: BaseException, run: Run) -> bool:
+    """Only a stop leaves a main group. After any other error the run goes on without this one."""
+    is_stop = isinstance(error, RunExit) and error.reason is ExitReason.STOPPED_EARLY
+    return is_stop and run.is_main_group
+
+
+def _status() -> dict[str, Any]:
+    """Empty if no leader answers."""
+    if setting("COORDINATORS") is None:
+        return {"step": 0}
+    command = [sys.executable, "-c", "from spareline.cli import main; main()", "status", "--json"]
+    # The command must not pass for a worker.
+    needed = "SPARELINE_COORDINATORS", "SPARELINE_CREDENTIALS", "SPARELINE_INSECURE_NETWORK"
+    env = {k: v for k, v in os.environ.items() if k in needed or not k.startswith("SPARELINE_")}
+    deadline = time.monotonic() + _STATUS_WAIT_S
+    while time.monotonic() < deadline:
+        answer = subprocess.run(command, env=env, capture_output=True, text=True, check=False)
+        if answer.returncode == 0 and (status := dict(json.loads(answer.stdout)))["current"]:
+            if status["run_id"] is not None:
+                return status
+        elif answer.returncode > 1:  # Asking again cannot help.
+            break
+        time.sleep(0.2)
+    _log.warning("no leader has answered, so this process saves and logs nothing until it trains")
+    return {}
+
+
+def _lock_until_exit(path: Path) -> bool:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    file = os.open(path, os.O_WRONLY | os.O_CREAT, 0o666)
+    try:
+        fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        os.close(file)
+        # On a file system without locks all candidates write. They have the same weights.
+        return not isinstance(error, BlockingIOError | PermissionError)
+    return True

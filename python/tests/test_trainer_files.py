@@ -1,0 +1,185 @@
+"""Which process writes a trainer's files, where it writes them, and what a power cut leaves."""
+
+import csv
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import lightning.pytorch as pl
+import pytest
+import torch
+import transformers
+from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.loggers import CSVLogger
+from safetensors.torch import load_file
+from torch.utils.data import DataLoader
+
+import huggingface_script
+import lightning_script
+import spareline
+from cluster.power import Disk
+from spareline.integrations import huggingface
+from spareline.integrations.lightning import SparelineStrategy
+from spareline.integrations.start import Start
+from test_trainer_records import stub  # noqa: F401
+from trainer_faults import start_from_store, stopping_after
+
+# ruff: noqa: F811
+pytestmark = pytest.mark.filterwarnings("ignore:::lightning", "ignore:Detected call of")
+
+
+def head_in(folder: Path) -> torch.Tensor:
+    return load_file(folder / "model.safetensors")["lm_head.weight"].clone()
+
+
+def lightning(root: Path, *callbacks, **changes) -> pl.Trainer:
+    options = {"logger": False, "max_epochs": 1, "log_every_n_steps": 1, "accelerator": "cpu"}
+    options |= {"default_root_dir": root, "callbacks": list(callbacks)}
+    return pl.Trainer(strategy=SparelineStrategy(), **options | changes)
+
+
+def checkpoints(folder: Path) -> dict[str, bytes]:
+    return {it.name: it.read_bytes() for it in folder.rglob("*.ckpt")}
+
+
+def test_one_process_is_main_at_the_start_until_another_has_a_step(stub, tmp_path):
+    (start := Start()).elect(str(tmp_path))
+    rival = (
+        "from spareline.integrations import start\n"
+        f"start._status = lambda: dict(run_id='{stub.id:016x}', step=0)\n"
+        f"(it := start.Start()).elect('{tmp_path}'); print(it.is_main)"
+    )
+    assert subprocess.check_output([sys.executable, "-c", rival]) == b"False\n"
+    assert start.is_main
+    (start.folder / "claim-1-1").mkdir()
+    assert not start.is_main
+
+
+def test_a_new_process_saves_no_model_in_the_hooks_of_earlier_steps(stub, monkeypatch, tmp_path):
+    def train() -> None:
+        class Save(transformers.TrainerCallback):
+            def on_evaluate(self, args, state, control, **_):
+                evaluated.append(state.global_step)
+
+            def on_train_begin(self, *_, **__):
+                trainer.save_model(tmp_path / "latest")
+
+            def on_epoch_begin(self, args, state, control, **_):
+                trainer.save_model(tmp_path / "latest")
+
+        options = {"max_steps": 16, "eval_on_start": True}
+        (trainer := huggingface_script.build(huggingface, tmp_path, [Save()], **options)).train()
+
+    evaluated: list[int] = []
+    with stopping_after(monkeypatch, stub, 14):
+        train()
+    of_step_12 = head_in(tmp_path / "latest")
+    assert not of_step_12.equal(huggingface_script.build_model().lm_head.weight)
+    train()
+    assert head_in(tmp_path / "latest").equal(of_step_12)
+    assert evaluated == [0, 5, 10, 15, 16]
+
+
+def test_a_process_that_has_left_the_run_saves_no_model(stub, monkeypatch, tmp_path):
+    def leave(*_, **__):
+        raise spareline.RunExit(spareline.ExitReason.NO_FINAL_WEIGHTS)
+
+    monkeypatch.setattr(spareline.Run, "train", leave)
+    trainer = huggingface_script.build(huggingface, tmp_path, max_steps=2)
+    with pytest.raises(spareline.RunExit):
+        trainer.train()
+    trainer.save_model()
+    assert not (tmp_path / "model.safetensors").exists()
+
+
+def test_start_hooks_write_once_and_a_new_process_keeps_the_metrics(stub, monkeypatch, tmp_path):
+    class Begin(pl.Callback):
+        def setup(self, trainer, module, stage):
+            were_main.append(trainer.is_global_zero)
+
+        def on_train_start(self, trainer, module):
+            torch.nn.init.ones_(module.layers[0].bias)
+            trainer.save_checkpoint(tmp_path / "initial.ckpt")
+
+    def fit() -> None:
+        trainer = lightning(tmp_path, Begin(), logger=CSVLogger(tmp_path, "", version=0))
+        model = lightning_script.Classifier()
+        trainer.validate(model, DataLoader(lightning_script.points(8), 8), verbose=False)
+        lightning_script.fit(trainer, model)
+
+    were_main: list[bool] = []
+    with stopping_after(monkeypatch, stub, 5):
+        fit()
+    fit()
+    assert were_main == [True, True, False, False]
+    assert torch.load(tmp_path / "initial.ckpt")["state_dict"]["layers.0.bias"].eq(1).all()
+    rows = csv.DictReader((tmp_path / "version_0/metrics.csv").read_text().splitlines())
+    assert [int(it["step"]) for it in rows if it["train_loss"]] == list(range(24))
+
+
+def test_the_best_checkpoint_stays_if_it_was_saved_before_its_evaluation(stub, tmp_path):
+    def kept(library) -> list[str]:
+        options = {"eval_strategy": "epoch", "save_steps": 4, "max_steps": 24}
+        options |= {"metric_for_best_model": "step", "greater_is_better": False}
+        trainer = huggingface_script.build(library, out := tmp_path / library.__name__, **options)
+        trainer.compute_metrics = lambda _: {"step": trainer.state.global_step}
+        trainer.train()
+        assert trainer.state.best_model_checkpoint == str(out / "checkpoint-12")
+        return sorted(it.name for it in out.glob("checkpoint-*"))
+
+    assert kept(transformers) == kept(huggingface) == ["checkpoint-12", "checkpoint-24"]
+
+
+@pytest.mark.parametrize("way", ["from the store", "a new command", "a new version", "a copy"])
+def test_a_run_that_goes_on_in_another_folder_leaves_the_first(stub, monkeypatch, tmp_path, way):
+    def fit(name: str, epochs: int) -> None:
+        logger = way == "a new version" and CSVLogger(tmp_path, "", version=name)
+        keep = ModelCheckpoint(None if logger else tmp_path / name, monitor="val_loss")
+        keep.save_last = True
+        root = tmp_path / name if way == "a copy" else tmp_path
+        trainer = lightning(root, keep, max_epochs=epochs, logger=logger)
+        lightning_script.fit(trainer, lightning_script.Classifier())
+
+    with stopping_after(monkeypatch, stub, 26):
+        fit("first", 2)
+    before = checkpoints(tmp_path / "first")
+    if way == "a copy":
+        shutil.copytree(tmp_path / "first", tmp_path / "second")
+    elif way == "a new command":
+        monkeypatch.setattr("spareline.job._command_line", ["second"])
+    else:
+        start_from_store(monkeypatch, stub)
+    fit("second", 2)
+    assert len(before) == 2 and checkpoints(tmp_path / "first") == before
+    assert {"epoch=1-step=48.ckpt", "last.ckpt"} <= checkpoints(tmp_path / "second").keys()
+
+
+@pytest.mark.parametrize("is_stop", [False, True], ids=["an error", "a stop"])
+def test_save_on_exception_saves(stub, monkeypatch, tmp_path, is_stop: bool):
+    class Fail(pl.Callback):
+        def on_train_batch_end(self, trainer, *_):
+            assert is_stop or trainer.global_step < 26, "a mistake"
+
+    keep = ModelCheckpoint(tmp_path, save_last="link", save_on_exception=True)
+    fails = pytest.raises(AssertionError, match="a mistake")
+    with stopping_after(monkeypatch, stub, 26) if is_stop else fails:
+        trainer = lightning(tmp_path, keep, Fail(), max_epochs=2)
+        lightning_script.fit(trainer, lightning_script.Classifier())
+    assert torch.load(tmp_path / "last.ckpt")["global_step"] == 26
+
+
+def test_the_checkpoints_and_their_records_survive_a_power_cut(tmp_path):
+    disk = Disk(tmp_path)
+    script = (
+        "import pytest, trainer_faults, pathlib, test_trainer_records as records\n"
+        f"trainer_faults.use_stub(pytest.MonkeyPatch(), '{tmp_path}')\n"
+        f"records.Climb(pathlib.Path('{disk.path}/out'), 6, aim=2, keep=2).huggingface()"
+    )
+    command = [*disk.prefix, sys.executable, "-c", script]
+    subprocess.run(command, cwd=Path(__file__).parent, check=True)
+    files = [*disk.path.glob("out/checkpoint-*/*"), *disk.path.glob("out/*.records")]
+    written = {it: it.read_bytes() for it in files}
+    disk.cut_power()
+    assert disk.path / "out/checkpoint-2/model.safetensors" in files
+    assert {it: it.read_bytes() for it in files} == written
