@@ -18,6 +18,7 @@ from torch.utils.data import DataLoader
 import huggingface_script
 import lightning_script
 import spareline
+from cluster import Cluster
 from cluster.power import Disk
 from spareline.integrations import huggingface
 from spareline.integrations.lightning import SparelineStrategy
@@ -91,6 +92,21 @@ def test_a_process_that_has_left_the_run_saves_no_model(stub, monkeypatch, tmp_p
         trainer.train()
     trainer.save_model()
     assert not (tmp_path / "model.safetensors").exists()
+
+
+def test_one_process_saves_the_model_after_a_stop(cluster: Cluster):
+    (script := cluster.out / "train.py").write_text(
+        f"import os, sys; sys.path.append('{Path(__file__).parent}')\n"
+        "from huggingface_script import build, huggingface\n"
+        "trainer = build(huggingface, sys.argv[1], max_steps=100_000)\n"
+        "try: trainer.train()\n"
+        "finally: trainer.save_model(f'{sys.argv[1]}/by-{os.getpid()}')"
+    )
+    cluster.launch("--groups 2 --spares 0 --coordinators 1", script, cluster.out / "model")
+    cluster.train(groups=2)
+    cluster.stop()
+    (saved,) = cluster.out.glob("model/by-*")
+    assert head_in(saved).equal(cluster.export()["lm_head.weight"])
 
 
 def test_start_hooks_write_once_and_a_new_process_keeps_the_metrics(stub, monkeypatch, tmp_path):

@@ -42,7 +42,7 @@ import torch.distributed as dist
 from torch import Tensor
 
 from spareline import Run, tree
-from spareline.errors import refusal
+from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.branch import Branch
 from spareline.integrations.files import sync
 
@@ -151,6 +151,8 @@ class Records:
         #: Only rank 0 has it, but all ranks of its group know that.
         self._claim: Path | None = None
         self._has_claimed = self._is_superseded = False
+        #: The step in the name of its latest claim.
+        self._claimed_in = 0
         # A callback whose state cannot be saved is refused now, and not at the first evaluation.
         tree.encode(keeper.save_records(), "the trainer's records", {})
         self._initial = deepcopy(self._rewindable())
@@ -165,6 +167,16 @@ class Records:
         if self._has_claimed and self._claim is not None:
             return not self._owns()
         return self._step_in_file() > self._run.current_log_step
+
+    def is_in_charge_after(self, error: BaseException) -> bool:
+        """Whether this group may still save, once the loop has raised. Any rank may ask by itself.
+
+        A stop leaves that to the latest owner. After any other error the run goes on without it.
+        """
+        is_stop = isinstance(error, RunExit) and error.reason is ExitReason.STOPPED_EARLY
+        claims = (_numbers(it)[0] for it in self._own_folder.glob("claim-*"))
+        was_owner = self._has_claimed and not self._is_superseded
+        return is_stop and was_owner and all(it <= self._claimed_in for it in claims)
 
     def is_next(self, step: int) -> bool:
         """Whether this process is up to date, and the step is not one that is being replayed."""
@@ -391,6 +403,8 @@ class Records:
     def _read(self, *, warn: bool, is_lost: bool = False) -> None:
         """`is_lost` says that the recorded steps from this one on had other weights."""
         has_lost_a_save, self._is_superseded = self._is_superseded, False
+        # A process that wakes in the step before must not take the records from its successor.
+        self._claimed_in = self._latest + self._is_resuming
         self._has_claimed = bool(self._from_rank_0(lambda: self._try_to_claim(is_lost=is_lost)))
         content = self._from_rank_0(lambda: self._path.read_bytes() if self._path.exists() else b"")
         if not content:
@@ -480,12 +494,10 @@ class Records:
         self._claim = None
         if not self._run.is_main or (self._step_in_file() > self._latest and not is_lost):
             return b""
-        # A process that wakes in the step before must not take the records from its successor.
-        main_in = self._latest + self._is_resuming
-        claim = self._own_folder / f"claim-{main_in}-{uuid4().int}"
+        claim = self._own_folder / f"claim-{self._claimed_in}-{uuid4().int}"
         claim.mkdir(parents=True)
         others = [it for it in self._own_folder.glob("claim-*") if it != claim]
-        if any(_numbers(it)[0] > main_in for it in others) and not is_lost:
+        if any(_numbers(it)[0] > self._claimed_in for it in others) and not is_lost:
             shutil.rmtree(claim, ignore_errors=True)
             return b""
         for other in others:

@@ -1,4 +1,4 @@
-"""Elects the process that writes a trainer's files outside the training loop.
+"""Elects the process that writes a trainer's files before the run's first step.
 
 Every process runs the script from its top, on the initial weights, also one that starts days
 later. The leader names a main group only with a step, and a process joins only after its start
@@ -16,9 +16,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from spareline import Run
 from spareline.connection import host_name, setting
-from spareline.errors import ExitReason, RunExit
 from spareline.parallel import replica_group
 
 _FIRST_SLOT = "g0r0"
@@ -73,12 +71,6 @@ class Start:
         else:
             is_first = setting("SLOT") in (None, _FIRST_SLOT)
         self._is_candidate = is_first and status.get("step") == 0
-
-
-def is_in_charge_after(error: BaseException, run: Run) -> bool:
-    """Only a stop leaves a main group. After any other error the run goes on without this one."""
-    is_stop = isinstance(error, RunExit) and error.reason is ExitReason.STOPPED_EARLY
-    return is_stop and run.is_main_group
 
 
 def _status() -> dict[str, Any]:

@@ -18,7 +18,7 @@ from spareline.integrations.huggingface.arguments import check_arguments, check_
 from spareline.integrations.huggingface.checkpoints import saving_through
 from spareline.integrations.huggingface.loop import Loop
 from spareline.integrations.records import has_records
-from spareline.integrations.start import Start, is_in_charge_after
+from spareline.integrations.start import Start
 from spareline.world import data_parallel_size
 
 _MAIN_GROUP_HOOKS = ("on_log", "on_evaluate", "on_save")
@@ -141,7 +141,7 @@ class Trainer(transformers.Trainer):
             with saving_through(self._loop):
                 self._loop.train()
         except BaseException as error:
-            self._has_left = not is_in_charge_after(error, self._loop.run)
+            self._has_left = not self._loop.records.is_in_charge_after(error)
             self._set_main(self.args.process_index == 0 and not self._has_left)
             raise
         finally:

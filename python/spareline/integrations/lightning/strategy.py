@@ -27,7 +27,7 @@ from spareline.integrations.hooks import replaced
 from spareline.integrations.lightning.folders import Folders
 from spareline.integrations.lightning.loop import Loop
 from spareline.integrations.lightning.support import can_rename, check_trainer, in_foreground
-from spareline.integrations.start import Start, is_in_charge_after
+from spareline.integrations.start import Start
 from spareline.parallel import replica_group
 
 
@@ -190,7 +190,7 @@ class _Strategy(Strategy):
         try:
             self._loop.train()
         except BaseException as error:
-            self._has_left = not is_in_charge_after(error, self._loop.run)
+            self._has_left = not self._loop.records.is_in_charge_after(error)
             self._is_main = self._group_rank() == 0 and not self._has_left
             raise
         fit.on_run_end()
