@@ -40,6 +40,11 @@ def lightning(root: Path, *callbacks, **changes) -> pl.Trainer:
     return pl.Trainer(strategy=SparelineStrategy(), **options | changes)
 
 
+def logged_steps(root: Path) -> list[int]:
+    rows = csv.DictReader((root / "version_0/metrics.csv").read_text().splitlines())
+    return [int(it["step"]) for it in rows if it["train_loss"]]
+
+
 def checkpoints(folder: Path) -> dict[str, bytes]:
     return {it.name: it.read_bytes() for it in folder.rglob("*.ckpt")}
 
@@ -130,8 +135,19 @@ def test_start_hooks_write_once_and_a_new_process_keeps_the_metrics(stub, monkey
     fit()
     assert were_main == [True, True, False, False]
     assert torch.load(tmp_path / "initial.ckpt")["state_dict"]["layers.0.bias"].eq(1).all()
-    rows = csv.DictReader((tmp_path / "version_0/metrics.csv").read_text().splitlines())
-    assert [int(it["step"]) for it in rows if it["train_loss"]] == list(range(24))
+    assert logged_steps(tmp_path) == list(range(24))
+
+
+def test_a_run_from_the_store_keeps_the_metrics_in_its_folder(stub, monkeypatch, tmp_path):
+    def fit() -> None:
+        trainer = lightning(tmp_path, logger=CSVLogger(tmp_path, "", version=0))
+        lightning_script.fit(trainer, lightning_script.Classifier())
+
+    with stopping_after(monkeypatch, stub, 5):
+        fit()
+    start_from_store(monkeypatch, stub)
+    fit()
+    assert logged_steps(tmp_path) == list(range(24))
 
 
 def test_the_best_checkpoint_stays_if_it_was_saved_before_its_evaluation(stub, tmp_path):

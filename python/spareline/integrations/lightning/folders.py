@@ -40,7 +40,7 @@ class Folders:
         with suppress(FileNotFoundError, ValueError):
             for logger, version in zip(self._loggers(), json.loads(note.read_text()), strict=False):
                 if self._named.get(logger) is None:
-                    logger._version = version
+                    _set_version(logger, version)
 
     def save(self) -> dict[str, Any]:
         checkpointers = self._checkpointers()
@@ -52,14 +52,15 @@ class Folders:
         }
 
     def load(self, records: dict[str, Any]) -> None:
-        is_ours = records.get("command") == self._command and not records.get("is_inherited")
+        command = records.get("command", self._command)
+        is_ours = command == self._command and not records.get("is_inherited")
         roots = dict(enumerate(records.get("log_roots", ())))
         for index, logger in enumerate(self._loggers()[: len(records["versions"])]):
             root = os.path.realpath(logger.root_dir)
             if is_ours or (self._named.get(logger) is None and roots.get(index, root) == root):
-                logger._version = records["versions"][index]
+                _set_version(logger, records["versions"][index])
         for callback in self._checkpointers():
-            if is_ours and callback.state_key in records["folders"]:
+            if is_ours and callback.state_key in records.get("folders", {}):
                 callback.dirpath = records["folders"][callback.state_key]
             elif self._named.get(callback, "") is None:
                 callback.dirpath = None
@@ -70,6 +71,14 @@ class Folders:
 
     def _checkpointers(self) -> list[Any]:
         return [it for it in self._trainer.callbacks if isinstance(it, ModelCheckpoint)]
+
+
+def _set_version(logger: Any, version: Any) -> None:
+    """`logs.reopen` replaces the writer of a `CSVLogger`."""
+    if isinstance(logger, TensorBoardLogger) and logger._experiment and logger.version != version:
+        logger._experiment.close()
+        logger._experiment = None
+    logger._version = version
 
 
 def state_for(callback: ModelCheckpoint, saved: dict[str, Any]) -> dict[str, Any]:

@@ -24,6 +24,7 @@ from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.files import sync
 from spareline.integrations.hooks import replaced
+from spareline.integrations.lightning import logs
 from spareline.integrations.lightning.folders import Folders
 from spareline.integrations.lightning.loop import Loop
 from spareline.integrations.lightning.support import can_rename, check_trainer, in_foreground
@@ -89,6 +90,8 @@ class _Strategy(Strategy):
             self._folders = self._folders or Folders(trainer)
             self._folders.note_names()
             self._folders.share_versions(self._start)
+            if self.is_global_zero:
+                logs.reopen(trainer)
         self._show_rank(self.is_global_zero)
         if trainer.state.fn == TrainerFn.FITTING:
             vars(trainer.fit_loop)["run"] = partial(self._fit, trainer)
