@@ -1,5 +1,6 @@
 """A signal saves the last step whatever the script does with it, and publishes no model."""
 
+import subprocess
 import sys
 from pathlib import Path
 
@@ -96,3 +97,19 @@ def test_only_an_operators_stop_of_a_run_without_an_end_runs_the_code_after_the_
         cluster.finish()
     assert stored_step(cluster) == max(cluster.commits())
     assert (cluster.out / "published").exists() == is_published
+
+
+def test_a_finalizer_can_print_while_python_exits():
+    script = """
+import os, sys
+from spareline import output
+output.outlive_reader()
+
+class Results:
+    def __del__(self):
+        print("written", flush=True)
+
+# Modules that are still in use are cleared newest first.
+sys.keep, os.results = [os, output], Results()
+"""
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "written\n"
