@@ -134,8 +134,9 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
     runtime::block_on(async {
         match command {
             Command::Hold { after, options } => {
-                let is_held =
-                    |status: &Status| matches!(status.state, State::Held | State::Stopped);
+                let is_held = |status: &Status| {
+                    matches!(status.state, State::Held | State::Stopped) && !status.is_suspended
+                };
                 options.send(Hold { after: after.map(Step) }, "the run will hold", is_held).await
             }
             Command::Rewind { to, unverified, options } => {

@@ -113,6 +113,18 @@ fn a_leader_whose_majority_goes_saves_the_run_and_goes_on_when_that_is_back() {
 }
 
 #[test]
+fn a_wait_for_a_later_hold_outlasts_the_save_before_the_coordinators_go() {
+    let mut cluster = training();
+    let leader = cluster.until("there is a leader", |status| status.current).leader.unwrap();
+    let mut hold = cluster.command("hold --after 1000000 --wait").spawn().unwrap();
+    let others = Vec::from_iter(COORDINATORS.into_iter().filter(|&name| name != leader));
+    others.iter().for_each(|name| cluster.signal(name, Signal::TERM));
+    others.iter().for_each(|name| assert_eq!(cluster.exit_code(name), Some(0)));
+    hold.kill().unwrap();
+    assert!(!hold.wait().unwrap().success());
+}
+
+#[test]
 fn the_second_stop_of_a_held_run_looks_at_the_store_too() {
     let mut cluster = training();
     cluster.run("hold --wait");

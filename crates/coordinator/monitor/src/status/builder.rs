@@ -374,6 +374,8 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
     status.participants = run_state.participants().iter().collect();
     status.last_step = run_state.last_step();
     (status.end, status.is_finished) = (run_state.run_end().clone(), run_state.is_finished());
+    let is_hold_reached = run_state.hold().is_some_and(|it| it.after <= run_state.committed());
+    status.is_suspended = run_state.is_suspended() && !is_hold_reached;
     status.plan_events = run_state.plan_events().to_vec();
     (status.updates, status.wanted_groups) = (updates(status.step), run_state.wanted_groups());
     status.loss = run_state.loss().filter(|loss| loss.is_finite());

@@ -126,6 +126,8 @@ pub struct Status {
     pub is_success: bool,
     /// Whether the script has got all the steps that it wants.
     pub is_finished: bool,
+    /// Whether the run is held only until its coordinators have restarted.
+    pub is_suspended: bool,
     /// For how long the script may evaluate.
     pub user_code_s: f64,
 }
