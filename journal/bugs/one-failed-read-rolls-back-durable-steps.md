@@ -14,5 +14,7 @@ A shard store says in its inventory whether a listing or a read has failed, and 
 
 **Cost.** If every copy of a sum gives I/O errors for good, the rollback comes after 15 minutes and not at once. The inventory has a new field.
 
+**What failed.** The kept blocks were at first known only by their restore and step. In seed 77101138 a host was given another rank in between, and applied its former rank's sum. They are now known by their rank too, which `a_host_that_gets_another_rank_loads_that_ranks_sum` checks.
+
 **What is left.** A sum that trailed its commit, and that the log therefore does not list, gets ten tries in five seconds. Its file is then kept, but not waited for. That step was never durable.
 A worker that starts under its old name before its volume is mounted cannot be told from one whose disk was replaced.

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Incarnation, Now, Peer, RestoreId, Step, StoredBlock, SumFile, SumHandling, SumReport,
+    Incarnation, Now, Peer, Rank, RestoreId, Step, StoredBlock, SumFile, SumHandling, SumReport,
     SumSource,
 };
 
@@ -81,6 +81,9 @@ enum Content {
     Complete(Vec<Bytes>),
 }
 
+/// One lane's sum. A host may be given another rank in the middle of a step.
+type SumId = (RestoreId, Step, Rank);
+
 #[derive(Debug, Default)]
 pub struct Loader {
     /// Where the leader says that the files of this host's lane are.
@@ -88,17 +91,19 @@ pub struct Loader {
     /// Holders that have let a request time out in this replay. Others are asked first.
     slow: BTreeSet<Incarnation>,
     /// The sum of the step in flight. It outlives an aborted round.
-    current: Option<((RestoreId, Step), Content)>,
+    current: Option<(SumId, Content)>,
     /// What had come of that sum when the leader had the step computed instead. If that gives other
     /// bits, the load goes on from here, or a slow holder would never get to the end.
-    interrupted: Option<((RestoreId, Step), Content)>,
+    interrupted: Option<(SumId, Content)>,
 }
 
 impl Loader {
     /// `layout` is given if the host takes part in the round.
     pub(super) fn begin_round(&mut self, view: &ClusterView, layout: Option<&Layout>) {
-        let (round, id) = (&view.round, (view.round.restore, view.round.step));
-        let begun = self.current.take().or(self.interrupted.take()).filter(|it| it.0 == id);
+        let round = &view.round;
+        let begun = self.current.take().or(self.interrupted.take());
+        let begun = begun
+            .filter(|((restore, step, _), _)| (*restore, *step) == (round.restore, round.step));
         let (SumHandling::Load(sum), Some(layout), Some(slot)) =
             (&round.sum, layout, view.active_slot())
         else {
@@ -112,7 +117,8 @@ impl Loader {
             }
             return;
         };
-        if begun.is_some() {
+        let id = (round.restore, round.step, slot.rank);
+        if begun.as_ref().is_some_and(|it| it.0 == id) {
             self.current = begun;
             return;
         }
@@ -266,7 +272,7 @@ mod tests {
     use spareline_protocol::{Generation, StoredLane, StoredSum, SumSpan};
 
     use super::*;
-    use crate::testing::{TIMEOUT, float, layout, ms, peer, sum_file, view};
+    use crate::testing::{TIMEOUT, assignment, float, layout, ms, peer, sum_file, view};
 
     const STUCK: SumReport = SumReport::Unreadable { step: Step(5), has_progressed: false };
 
@@ -334,6 +340,24 @@ mod tests {
         loader.begin_round(&load, Some(&layout()));
         assert_eq!(asked(&mut loader, &load, 0), (vec![], vec![]));
         assert_eq!(loader.sum(), Some(&[float(1.0)][..]));
+    }
+
+    #[test]
+    fn a_host_that_gets_another_rank_loads_that_ranks_sum() {
+        let (mut loader, mut load) = loading();
+        asked(&mut loader, &load, 0);
+        send(&mut loader, 1, 7);
+        asked(&mut loader, &load, 0);
+        assert!(loader.sum().is_some());
+        loader.begin_round(&view(&[], 5), None);
+
+        let mut moved = assignment();
+        moved.slot.rank = Rank(1);
+        load.assign(Some(moved));
+        let SumHandling::Load(sum) = &mut load.round.sum else { panic!("it loads") };
+        sum.lanes.push(StoredLane { stripes: 1, checksum: 8 });
+        loader.begin_round(&load, Some(&layout()));
+        assert_eq!(loader.download().map(|it| it.logged_checksum), Some(8));
     }
 
     #[test]
