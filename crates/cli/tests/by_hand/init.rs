@@ -234,7 +234,11 @@ fn a_store_that_is_mounted_late_stops_a_leader_whose_log_is_behind() {
 fn a_store_that_only_the_hosts_see_stops_a_leader_whose_log_is_behind() {
     let (mut cluster, stored) = with_old_logs_of_a_stopped_run();
     // The hosts take the store's location from the log.
-    COORDINATORS.into_iter().for_each(|name| cluster.start_with(name, "--store elsewhere"));
+    let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    let without_store = Vec::from_iter(config.lines().filter(|it| !it.starts_with("store =")));
+    assert_eq!(without_store.len() + 1, config.lines().count());
+    fs::write(cluster.path("run.toml"), without_store.join("\n")).unwrap();
+    cluster.start(&COORDINATORS);
     cluster.start(&HOSTS);
     until_the_store_vetoes(&cluster);
     assert_eq!(cluster.run("checkpoint list --store store"), stored);
