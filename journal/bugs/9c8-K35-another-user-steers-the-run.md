@@ -11,7 +11,8 @@ since another user can bind the port of a node that is down. The page does the s
 A closed socket is listed as root's, so a caller could send its request and close. A socket therefore counts only while it has an inode.
 
 **Rejected.** Making credentials in the run's folder would put the page behind a client certificate, and would miss nodes that are started by hand.
-Reading only `/proc/net/tcp` takes time for every socket of the machine, so it serves only where `sock_diag` has no answer.
+Reading only `/proc/net/tcp` takes time for every socket of the machine, so it serves only where `sock_diag` does not know the node's own socket.
+At first it also served for every caller that had given up, on the thread that has Raft.
 
 **Tests.** `test_another_user_can_neither_steer_a_run_nor_read_it` and `a_peer_has_a_user_only_while_its_socket_is_open`.
 

@@ -39,7 +39,8 @@ impl Ends {
     /// Names the peer's user, unless that is this process's own, root, or one of `also`.
     pub fn stranger(self, also: &[u32]) -> Option<String> {
         // Sandboxes and small kernels have only the tables, which take longer with every socket.
-        match self.ask_kernel().or_else(|| self.search_tables()) {
+        let has_only_tables = || Self { own: self.peer, peer: self.own }.ask_kernel().is_none();
+        match self.ask_kernel().or_else(|| has_only_tables().then(|| self.search_tables())?) {
             Some(uid) if uid == 0 || uid == geteuid().as_raw() || also.contains(&uid) => None,
             Some(uid) => Some(format!("uid {uid}")),
             None => Some("a user whom the kernel does not name".into()),
