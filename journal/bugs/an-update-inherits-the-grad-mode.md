@@ -8,6 +8,6 @@ Id: 9c8-step-19. The independent test of the PyTorch client showed it.
 
 **Fix.** The warm-up notes the mode of the first `run.step`, and every update and every repeat of `on_step` runs in it. Inference mode counts as `no_grad`. Always turning autograd on would have broken such a script at step 1.
 
-**Test.** `test_a_replayed_update_has_the_autograd_mode_of_run_step` in `test_extra_passes.py`.
+**Test.** `test_every_update_has_the_autograd_mode_of_the_first_step` in `test_extra_passes.py`.
 
 **Cost.** None.

@@ -137,7 +137,7 @@ run = spareline.Run(model, optimizer, on_step=lambda _: model.weight.clamp_(-0.1
 
 def train_step(batch):
     model(batch).sum().backward()
-    with getattr(torch, sys.argv[2])():
+    with torch.enable_grad() if run.current_step == 5 else getattr(torch, sys.argv[2])():
         if (commit := run.step()) and commit.step == 3:
             die_once()
 
@@ -147,7 +147,7 @@ say("largest", model.weight.abs().max().item())
 
 
 @pytest.mark.parametrize("mode", ["no_grad", "inference_mode"])
-def test_a_replayed_update_has_the_autograd_mode_of_run_step(cluster: Cluster, mode: str):
+def test_every_update_has_the_autograd_mode_of_the_first_step(cluster: Cluster, mode: str):
     train(cluster, "--groups 1 --spares 1", WITHOUT_AUTOGRAD, mode)
     assert said(cluster, "largest") == [pytest.approx(0.1)]
     assert "leaf Variable" not in cluster.output()
