@@ -6,7 +6,7 @@ import pytest
 
 from cluster import Cluster, lines
 from stored_runs.exact import assert_has_had
-from test_stored_runs import FOLDER, RUNS, unpack
+from test_stored_runs import FOLDER, RUNS, unpack, updates_counted
 
 
 @pytest.mark.parametrize(
@@ -17,7 +17,7 @@ def test_a_run_continues_from_a_stored_checkpoint(
     cluster: Cluster, tmp_path_factory, name: str, ranks: int
 ):
     known = unpack(cluster, name)
-    done = known["stopped_at"]
+    done = updates_counted(name, known)
     with closing(Cluster(tmp_path_factory.mktemp("new"))) as new:
         options = f"--groups 2 --min-groups 2 --spares 0 --coordinators 1 --hosts-per-group {ranks}"
         script = [FOLDER / "script.py", new.out, *["--fsdp"] * (ranks > 1), f"--steps={done + 3}"]
@@ -35,5 +35,5 @@ def test_a_run_continues_from_a_stored_checkpoint(
         earlier = known["updates"][: known["inherited"] + done]
         assert_has_had(new.export(), earlier + updates)
         assert min(first) >= done
-        if name.startswith("bbd3c4f0") and ranks == len(earlier[0][0]):
+        if not name.startswith("51cc3b88") and ranks == len(earlier[0][0]):
             assert updates == known["updates"][len(earlier) :][:3]

@@ -23,12 +23,15 @@ def unpack(cluster: Cluster, name: str) -> dict:
     return json.loads((cluster.out / "known.json").read_text())
 
 
+def updates_counted(name: str, known: dict) -> int:
+    """At its stop. One run does not count those that it took over from the store."""
+    return known["stopped_at"] + known["inherited"] * (name != "bbd3c4f0-from-store")
+
+
 def assert_resumes(cluster: Cluster, name: str, known: dict) -> None:
     before = lines(cluster.dir / "steps.jsonl")
-    # This run counts only its own updates, and not those that it took over from the store.
-    uncounted = known["inherited"] if name == "bbd3c4f0-from-store" else 0
-    stopped_at = known["inherited"] + known["stopped_at"] - uncounted
-    last = len(known["updates"]) - uncounted
+    stopped_at = updates_counted(name, known)
+    last = stopped_at + len(known["updates"]) - known["inherited"] - known["stopped_at"]
     script = [FOLDER / "script.py", cluster.out, *["--fsdp"] * name.endswith("fsdp")]
     cluster.launch("--min-groups 2", *script, f"--steps={last}")
     cluster.finish()
