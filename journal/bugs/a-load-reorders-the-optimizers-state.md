@@ -11,3 +11,5 @@ Ids: 9c8-step-14. Found by the independent test of the PyTorch loop.
 **Tests.** `test_a_new_host_has_the_optimizers_entries_in_the_runs_order`.
 
 **Cost.** A list of names in one shard. Earlier checkpoints lack it, and load as before.
+
+**Attack.** An independent test found that `--from-store` kept only the last rank's order (9c8-loop-4). The ranks' orders are now joined: `test_another_ranks_shard_leaves_the_order_of_the_optimizers_entries`.

@@ -13,3 +13,5 @@ Ids: 9c8-user-15. Found by the independent test that ported real programs.
 **Cost.** A resume that computes such a table otherwise, even in its last bits, needs `--new-settings`. Private attributes, sharded tensors and modules outside the model are still not compared.
 
 **Not taken.** As facts they could never change, but a longer rotary table is an ordinary change of settings.
+
+**Attack.** An independent test found that a placeholder from `torch.empty` was refused (9c8-loop-1). Now a cache that the warm-up replaces is not compared, and tensors of up to 8 elements may differ if the warm-up's gradients have the same bits. So a small one that only later steps read is missed. A sharded model, whose new ranks skip that pass, is still refused, and so is one with noisy kernels. The hint names `torch.empty`.

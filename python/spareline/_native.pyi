@@ -379,7 +379,7 @@ class Host:
         fixed_data_source: str | None,
         sum_bytes: int,
         optimizer_state: Sequence[tuple[str, Sequence[str]]],
-        inventory: tuple[int, dict[str, int]],
+        inventory: tuple[int, list[dict[str, int]], int | None],
         counts_epochs: bool,
     ) -> None: ...
     def ask_to_finish(self, step: int) -> bool: ...

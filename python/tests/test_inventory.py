@@ -6,11 +6,13 @@ from torch import nn
 
 import spareline
 from cluster import Cluster, lines
+from spareline.state.shard import Shard
+from spareline.state.state import State
 from trainer_faults import start_from_store, use_stub
 
 # Its arguments: the steps, the order of the heads, and the value of a buffer that is not saved.
 HEADS = """
-import sys, torch, spareline
+import os, sys, torch, spareline
 steps, order, scale, *is_sharded = sys.argv[1:]
 model = torch.nn.ModuleDict({name: torch.nn.Linear(1, 1, bias=False) for name in order})
 for parameter in model.parameters():
@@ -18,6 +20,8 @@ for parameter in model.parameters():
 model.register_buffer("scale", torch.tensor(float(scale)), persistent=False)
 if is_sharded:
     spareline.init_process_group("gloo")
+else:  # No pass reads it, so it may hold anything.
+    model.register_buffer("place", torch.tensor(os.getpid()), persistent=False)
 run = spareline.Run(model, torch.optim.SGD(model.parameters(), 1.0))
 for _ in run.batches(lambda batch: torch.tensor(batch.seed % 999), steps=int(steps)):
     (model["a"].weight * model.scale - model["b"].weight).sum().backward()
@@ -48,13 +52,14 @@ def test_another_order_or_another_unsaved_buffer_is_refused(cluster: Cluster, la
     assert cluster.export()["a.weight"].item() == -(1 + 1 + 2 + 2)
 
 
-def train(model, optimizer, steps: int, *, evaluates: bool = False, **options) -> None:
+def train(model, optimizer, steps: int, *, evaluates: bool = False, **options) -> spareline.Run:
     run = spareline.Run(model, optimizer, **options)
     if evaluates:
         run.evaluate(lambda *_: {"batches": 1}, every=1)
     for _ in run.batches(lambda _: torch.randn(1), steps=steps):
         sum(p.sum() for p in optimizer.param_groups[0]["params"]).backward()
         run.step()
+    return run
 
 
 def train_parts(layers: list[str], steps: int, **options) -> list[nn.Module]:
@@ -89,6 +94,42 @@ def test_each_part_inherits_the_attributes_of_the_whole_model(stub, monkeypatch)
     assert [it.p for it in train_parts(["a", "b"], 3)] == [0.25, 0.25]
 
 
+def test_the_same_parts_inherit_their_own_attributes_from_an_earlier_release(stub, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("spareline.state.state.PARTS", "an unknown note")
+        train_parts(["a", "b"], 2)
+    start_from_store(monkeypatch, stub)
+    assert [it.p for it in train_parts(["a", "b"], 3)] == [0.25, 0.125]
+
+
+@pytest.mark.parametrize("switched", [[0], [1], [0, 1]])
+def test_a_parts_mode_travels_in_a_sum_of_the_size_that_it_always_had(stub, switched: list[int]):
+    for steps in 3, 5:
+        parts = [nn.ParameterDict({name: torch.zeros(1)}) for name in "ab"]
+        run = spareline.Run(parts, torch.optim.SGD(nn.ModuleList(parts).parameters()))
+        for _ in run.batches(lambda _: torch.randn(1), steps=steps):
+            for index in switched if run.current_step == 2 else []:
+                parts[index].eval()
+            (parts[0]["a"] + parts[1]["b"]).backward()
+            run.step()
+        assert [index for index, it in enumerate(parts) if not it.training] == switched
+        assert run._trainer.gradients.bucketing.summed_bytes == 4 * (2 * 64 + 2 + 3 + 1)
+
+
+def test_another_ranks_shard_leaves_the_order_of_the_optimizers_entries():
+    def state_of(names: str, stepped: str = "") -> State:
+        model = nn.ParameterDict({name: torch.zeros(ord(name)) for name in names})
+        optimizer = torch.optim.SGD(model.parameters())
+        optimizer.state.update({model[name]: {"count": 1} for name in stepped})
+        return State(model, [optimizer], {})
+
+    heir = state_of("ab")
+    for earlier in state_of("ab", "ba"), state_of("cd", "cd"):
+        heir.install_tensors(Shard(earlier.snapshot(0, 1).bytes))
+    heir.refresh()
+    assert [chr(len(parameter)) for parameter, _ in heir.moments.entries()] == ["b", "a"]
+
+
 class Counting(torch.optim.SGD):
     __module__ = "a_library"
 
@@ -103,17 +144,19 @@ class Counting(torch.optim.SGD):
 class Wrapper(torch.optim.Optimizer):
     def __init__(self, inner: torch.optim.Optimizer) -> None:
         super().__init__(inner.param_groups, inner.defaults)
-        self.inner, self.state = inner, inner.state
+        self.inner, self.state = [inner], inner.state
 
     def step(self) -> None:
-        self.inner.step()
+        self.inner[0].step()
 
 
 def test_the_count_of_a_wrapped_optimizer_is_that_of_the_updates(stub):
     for steps in 2, 5:
         model = nn.ParameterList([torch.zeros(1)])
-        train(model, optimizer := Wrapper(Counting(model.parameters())), steps)
-        assert optimizer.inner.count == steps
+        run = train(model, optimizer := Wrapper(Counting(model.parameters())), steps)
+        assert optimizer.inner[0].count == steps
+        # Otherwise a step of an earlier release would be replayed to another digest.
+        assert not run._trainer.state.attributes.saved(of_wrapped=False)
 
 
 def test_a_new_host_has_the_optimizers_entries_in_the_runs_order(stub):

@@ -88,6 +88,12 @@ pub struct ModelInventory {
     pub order: u64,
     /// The modules, and the tensors that each host builds for itself. New settings may change them.
     pub unsaved: BTreeMap<String, u64>,
+    /// Such tensors of a few elements. One may only show a module its device, and hold garbage.
+    #[serde(default)]
+    pub small: BTreeMap<String, u64>,
+    /// The warm-up's. Hosts that agree on it may differ in `small`, which then has no effect on it.
+    #[serde(default)]
+    pub gradient: Option<u64>,
 }
 
 impl ModelInventory {
@@ -106,15 +112,25 @@ impl ModelInventory {
     /// Refuses a host that would train another model than the run's.
     pub fn check_equal(&self, run: &Self) -> Result<(), Refusal> {
         self.check_order(run)?;
-        let mut names = self.unsaved.keys().chain(run.unsaved.keys());
-        names.find(|&it| self.unsaved.get(it) != run.unsaved.get(it)).map_or(Ok(()), |name| {
-            Err(Refusal::new(
-                format!("the model's {name} on this host differ from the run's"),
-                "build them alike in every process, so seed `random` and `numpy.random` too; pass \
-                 the name of a mere cache to spareline.host_local; or, to change them from the \
-                 next step on, stop the run and resume it with --new-settings",
-            ))
-        })
+        let is_small_unread = self.gradient.is_some() && self.gradient == run.gradient;
+        let [ours, theirs] = [self, run].map(|it| {
+            BTreeMap::from_iter(
+                it.unsaved.iter().chain(it.small.iter().filter(|_| !is_small_unread)),
+            )
+        });
+        let names = ours.keys().chain(theirs.keys().filter(|&it| !ours.contains_key(it)));
+        let differing = names.filter(|&it| ours.get(it) != theirs.get(it));
+        let names = Vec::from_iter(differing.map(|it| it.as_str())).join(" and ");
+        if names.is_empty() {
+            return Ok(());
+        }
+        Err(Refusal::new(
+            format!("the model's {names} on this host differ from the run's"),
+            "build them alike in every process, so seed `random` and `numpy.random` too, and use \
+             torch.zeros in place of torch.empty; pass the name of a mere cache to \
+             spareline.host_local; or, to change them from the next step on, stop the run and \
+             resume it with --new-settings",
+        ))
     }
 }
 

@@ -14,6 +14,8 @@ from spareline.state.model import Inventory, Place
 from spareline.tensors import DTYPE_NAMES, storage_address
 from spareline.torch_compat import count_writes
 
+_SMALL_ELEMENTS_MAX = 8
+
 
 class Constants:
     """Checks that these tensors really are constant, because a new host builds its own.
@@ -46,16 +48,23 @@ class Constants:
         self._versions = {name: count_writes(tensor) for name, tensor in self._known.items()}
         self._digests = {name: digest.of_tensors({name: t}) for name, t in self._known.items()}
         self._first_digests = dict(self._digests)
+        self._small = {name for name, t in self._known.items() if t.numel() <= _SMALL_ELEMENTS_MAX}
         #: Copies of the initial values, kept only until the warm-up pass has ended.
         self._initial = {name: t.to("cpu", copy=True) for name, t in self._known.items()}
 
-    def describe(self) -> dict[str, int]:
-        """The digests of the initial values. All layers' tensors of one name share one."""
-        sums: dict[str, int] = {}
+    def describe(self, *, with_caches: bool) -> tuple[dict[str, int], dict[str, int]]:
+        """The digests of the large ones' initial values, and of the small ones'.
+
+        All layers' tensors of one name share one. A cache is one that the warm-up has replaced.
+        """
+        large, small = dict[str, int](), dict[str, int]()
         for name, key in self._compared.items():
-            if host_locals.isdisjoint([name, *name.split(".")]):
-                sums[key] = (sums.get(key, 0) + self._first_digests[name]) % digest.MODULUS
-        return {f"unsaved tensors named `{key}`": each for key, each in sums.items()}
+            is_local = not host_locals.isdisjoint([name, *name.split(".")])
+            if not is_local and (with_caches or name in self._places):
+                sums, size = (small, "small ") if name in self._small else (large, "")
+                text = f"{size}unsaved tensors named `{key}`"
+                sums[text] = (sums.get(text, 0) + self._first_digests[name]) % digest.MODULUS
+        return large, small
 
     def take_changed(self, also: Collection[str] = ()) -> dict[str, tuple[Place, Tensor, Tensor]]:
         """Ends the warm-up pass. Gives the arguments of `Buffers.add` for each that it wrote to.

@@ -35,6 +35,7 @@ class Inventory:
 
     def __init__(self, model: nn.Module, optimizers: Sequence[Optimizer] = ()) -> None:
         self.model = model
+        self.parts = sum(name.startswith(_PART) for name, _ in model.named_children()) or 1
         #: Every module that has state, with the prefix of its names. A wrapper has its module's.
         self.modules = [it for it in _prefixed_modules(model) if not is_excluded(it[1])]
         #: Every parameter once: a tied one goes by its first name.

@@ -23,16 +23,22 @@ _SAVED_ATTRIBUTES = ("state", "param_groups", "defaults")
 
 def with_wrapped(optimizer: Optimizer) -> list[Optimizer]:
     """The optimizer and those that it wraps, as accelerate's wrapper and Lookahead do."""
-    return list(named_wrapped(optimizer, "").values())
+    inner = [each for each in vars(optimizer).values() if isinstance(each, Optimizer)]
+    return [optimizer, *(each for wrapped in inner for each in with_wrapped(wrapped))]
 
 
 def named_wrapped(optimizer: Optimizer, prefix: str) -> dict[str, Optimizer]:
-    """The same by their paths, each of which ends with a dot."""
-    found = {prefix: optimizer}
-    for key, each in vars(optimizer).items():
-        if isinstance(each, Optimizer):
-            found |= named_wrapped(each, f"{prefix}{key}.")
-    return found
+    """Also those that it combines in a list or a dict, by their paths. Each ends with a dot."""
+    found = [(prefix, optimizer)]
+    for path, outer in found:
+        for key, held in vars(outer).items():
+            items = dict(enumerate(held)) if isinstance(held, list | tuple) else held
+            inside = items.items() if isinstance(items, dict) and key != "state" else ()
+            named = ((f"{key}[{k}]", v) for k, v in inside if isinstance(k, int | str))
+            for name, each in [(key, held), *named]:
+                if isinstance(each, Optimizer) and all(each is not it for _, it in found):
+                    found.append((f"{path}{name}.", each))
+    return dict(found)
 
 
 def unsaved_tensors(optimizer: Optimizer) -> dict[str, int]:

@@ -71,7 +71,9 @@ class Link:
             None if source.can_be_resharded else "a stream (an IterableDataset or a Stream)",
             trainer.gradients.bucketing.summed_bytes,
             optimizer_state,
-            trainer.state.describe_inventory(),
+            trainer.state.describe_inventory(
+                None if trainer.sharding else trainer.update.tried_gradient
+            ),
             source.ends_with_epochs,
         )
         host.after_each_snapshot(self.snapshots.end)

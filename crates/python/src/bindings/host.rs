@@ -310,11 +310,12 @@ impl Host {
         fixed_data_source: Option<String>,
         sum_bytes: u64,
         optimizer_state: Vec<(String, Vec<String>)>,
-        inventory: (u64, std::collections::BTreeMap<String, u64>),
+        inventory: (u64, [std::collections::BTreeMap<String, u64>; 2], Option<u64>),
         counts_epochs: bool,
     ) -> PyResult<()> {
-        let (order, unsaved) = inventory;
-        let inventory = Some(spareline_protocol::ModelInventory { order, unsaved });
+        let (order, [unsaved, small], gradient) = inventory;
+        let inventory =
+            Some(spareline_protocol::ModelInventory { order, unsaved, small, gradient });
         let settings = spareline_protocol::Settings {
             values,
             fixed_data_source,

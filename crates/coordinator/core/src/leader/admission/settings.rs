@@ -24,13 +24,6 @@ impl UnloggedSettings {
         let logged = run_state.settings(rank);
         let verdict = match logged {
             Some(logged) if *logged == settings => Ok(()),
-            // Earlier releases sent no modes for some modules. Their sums need no replay now.
-            Some(logged)
-                if settings.completes(logged)
-                    && run_state.catalog().get(run_state.committed()).is_some() =>
-            {
-                check_equal(&Settings { sum_bytes: logged.sum_bytes, ..settings.clone() }, logged)
-            }
             Some(logged) => check_equal(&settings, logged),
             None => check_fit(run_state, rank, &settings),
         };
