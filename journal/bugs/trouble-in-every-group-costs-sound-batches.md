@@ -12,6 +12,8 @@ The round names the control, and not the host's own outcome, since only one rank
 The timer stays, to give spares their try. If no control works, the run halts after ten times `step_retry_s`, which is when the skip budget ran out before.
 
 At first a lone group halted if its only spare was a faulty machine: that had moved in for the bad batch, and failed every control. So slots may change hands once more after the first control that fails.
+That second round then went on to the next rank although a control had worked, and brought the faulty machine back there. So a group whose control works keeps its hosts
+(`a_run_of_one_group_tries_a_failing_batch_on_a_spare`, `a_faulty_spare_does_not_move_into_a_group_whose_control_has_worked`).
 
 **Tests.** `trouble_everywhere_that_outlasts_the_retries_costs_no_batch`, `test_a_lone_group_skips_a_batch_only_while_others_work`, and
 `trouble_that_lasts_halts_the_run_and_costs_no_batch`, which demanded the skips before.

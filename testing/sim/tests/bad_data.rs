@@ -524,6 +524,21 @@ fn a_run_of_one_group_tries_a_failing_batch_on_a_spare() {
     assert_eq!(skips(&commit(&mut world, 3)), [(0, SkipReason::KeptFailing)]);
 }
 
+#[test]
+fn a_faulty_spare_does_not_move_into_a_group_whose_control_has_worked() {
+    for (ranks, has_collectives) in [(2, true), (3, false), (3, true)] {
+        for slot in ["g0r0", "g0r1"] {
+            let mut shape = Shape { has_collectives, ..Shape::plain(1, ranks) };
+            shape.spec.timeouts.step_retry = Duration::from_secs(30);
+            let mut world = start(shape);
+            world.inflict(Fault::Nan(holder(&world, slot)), FOR_GOOD);
+            assert_eq!(skips(&commit(&mut world, 3)), []);
+            world.inflict(Fault::BadBatch(GroupId(0), Flaw::NotFinite), Duration::ZERO);
+            assert_eq!(skips(&commit(&mut world, 3)), [(0, SkipReason::KeptFailing)]);
+        }
+    }
+}
+
 /// The two groups used to take turns, each evicted for failing while it trained alone.
 #[test]
 fn bad_batches_of_a_lone_group_and_of_the_one_that_returns_are_both_skipped() {

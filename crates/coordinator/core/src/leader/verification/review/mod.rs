@@ -439,7 +439,10 @@ fn retry(view: View, verdicts: &Verdicts) -> Need {
     for moves in ready_replacements(view) {
         let holder = |to: &Move| view.run_state.assignments().holder(to.slot);
         let is_replaced = |&host: &_| moves.iter().any(|to| holder(to) == Some(host));
-        let hosts: Vec<_> = hosts_to_try_elsewhere(view).filter(is_replaced).collect();
+        // A control that works has cleared the group's machines, and the spare may be a faulty one.
+        let is_cleared = moves.iter().any(|to| step.controls.get(&to.slot.group) == Some(&true));
+        let hosts = hosts_to_try_elsewhere(view).filter(|it| is_replaced(it) && !is_cleared);
+        let hosts = Vec::from_iter(hosts);
         if !hosts.is_empty() {
             membership.moves.extend(moves);
             let blamed = hosts.into_iter().filter(|_| !awaits_data);
