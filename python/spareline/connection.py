@@ -68,8 +68,7 @@ class Connection:
             insecure_network=_is_on("INSECURE_NETWORK"),
             versions=versions.of_machine(),
         )
-        ip = options.listen_ip()
-        _confine_torch_distributed(ip)
+        ip = _confine_torch_distributed(options.listen_ip())
         launcher.attach()
         self.store = StoreServer(ip, setting("CREDENTIALS"))
         self.host = _native.Host(options, parameters, facts, steps, self.store.port, job.describe())
@@ -83,8 +82,11 @@ class Connection:
         self._sigterm.close()
 
 
-def _confine_torch_distributed(ip: str) -> None:
-    """Its ports have no authentication. They stay on loopback, or on a network that is trusted."""
+def _confine_torch_distributed(ip: str) -> str:
+    """Its ports have no authentication. They stay on loopback, or on a network that is trusted.
+
+    Returns the address for the store of a host that listens at `ip`.
+    """
     is_trusted = _is_on("TRUSTED_NETWORK") or _is_on("INSECURE_NETWORK")
     named = os.environ.get("GLOO_SOCKET_IFNAME", "")
     # NCCL_SOCKET_IFNAME is nobody's consent, because many clusters set it for every user.
@@ -93,8 +95,9 @@ def _confine_torch_distributed(ip: str) -> None:
             os.environ["NCCL_SOCKET_IFNAME"] = "lo"
     elif is_trusted or setting("CREDENTIALS") is None:
         pass  # Without credentials or --insecure-network, the host itself refuses to listen there.
-    elif ip_address(ip) in _native.addresses_of(named.split(",")):
+    elif address := _address_on(named.split(","), ip):
         os.environ["NCCL_SOCKET_IFNAME"] = f"={named}"
+        return address
     else:
         raise refusal(
             f"torch.distributed would listen on {ip}, where credentials do not protect it: whoever "
@@ -102,6 +105,17 @@ def _confine_torch_distributed(ip: str) -> None:
             "if you trust everyone on that network, pass --trusted-network to `spareline launch`, "
             "set SPARELINE_TRUSTED_NETWORK=1, or name its interface in GLOO_SOCKET_IFNAME",
         )
+    return ip
+
+
+def _address_on(interfaces: list[str], ip: str) -> str | None:
+    """A host that advertises an address listens at all, of which its store may take only one."""
+    wanted, theirs = ip_address(ip), _native.addresses_of(interfaces)
+    choices = [wanted]
+    if wanted.is_unspecified:
+        choices = [ip_address(setting("ADVERTISE") or ip)]
+        choices += [it for it in theirs if it.version == wanted.version and not it.is_loopback]
+    return next((str(it) for it in choices if it in theirs), None)
 
 
 def _is_on(name: str) -> bool:

@@ -399,7 +399,8 @@ def test_credentials_alone_do_not_open_torch_distributed(secured, monkeypatch, c
         ("127.0.0.1", "", "lo"),
         ("192.0.2.1", "ib0,eth0", "=ib0,eth0"),
         ("192.0.2.1", "ib0", None),
-        ("0.0.0.0", "eth0", None),
+        ("0.0.0.0", "eth0", "=eth0"),
+        ("0.0.0.0", "lo", None),
     ],
 )
 def test_naming_an_interface_opens_no_other(monkeypatch, ip: str, named: str, nccl: str | None):
@@ -414,7 +415,7 @@ def test_naming_an_interface_opens_no_other(monkeypatch, ip: str, named: str, nc
         with pytest.raises(spareline.BadInputError, match=f"would listen on {ip}"):
             _confine_torch_distributed(ip)
     else:
-        _confine_torch_distributed(ip)
+        assert _confine_torch_distributed(ip) == ip.replace("0.0.0.0", "192.0.2.1")
         assert os.environ["NCCL_SOCKET_IFNAME"] == nccl
 
 
