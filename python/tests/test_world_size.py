@@ -70,6 +70,7 @@ def build_from_file(monkeypatch, tmp_path):
         monkeypatch.setenv("SPARELINE_GROUPS", "2")
         monkeypatch.syspath_prepend(tmp_path)
         import_module(file.stem)
+        monkeypatch.setattr("spareline.script.source_file", {file.stem: file}.get)
         file.write_bytes(then or content)
         model = torch.nn.Linear(4, 2)
         spareline.Run(model, torch.optim.SGD(model.parameters()))
