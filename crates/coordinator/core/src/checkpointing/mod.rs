@@ -95,9 +95,11 @@ pub struct CheckpointManager {
     retained_up_to: Option<Step>,
 
     upload: Option<Upload>,
-    /// The latest upload that has ended, and when.
-    published: Option<(Step, Now)>,
+    /// The uploads that have just ended, and when.
+    published: Vec<(Step, Now)>,
     scrub: Option<Scrub>,
+    /// Whether the store has too many checkpoints for another upload to begin.
+    is_making_room: bool,
     store: StoreHealth,
     swept: Vec<Step>,
     /// The durable checkpoints that a host has yet to look for in the store.
@@ -158,8 +160,9 @@ impl CheckpointManager {
             last_disk_scan: None,
             retained_up_to: None,
             upload: None,
-            published: None,
+            published: Vec::new(),
             scrub: None,
+            is_making_room: false,
             store: StoreHealth::default(),
             swept: Vec::new(),
             unconfirmed: BTreeSet::new(),

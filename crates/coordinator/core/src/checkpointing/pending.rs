@@ -108,8 +108,6 @@ pub struct Scrub {
     /// The shards that one read has found missing or damaged.
     pub doubted: BTreeSet<ShardId>,
     pub began: Now,
-    /// Whether any host has been told to read.
-    pub has_begun: bool,
     /// A shard whose read has shown nothing, with the warning. No other is tried until it has been read.
     pub trouble: Option<(Shard, String)>,
     pub retry_at: Now,

@@ -3,7 +3,7 @@
 //! Nothing else reads the store while a run trains, so the log would count a checkpoint that has been
 //! damaged or removed there. Uploads go first, until too many checkpoints wait for their deletion.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{Job, Now, Outcome, Shard};
 
@@ -20,8 +20,8 @@ const CHECKPOINTS_READ_MAX: usize = 5;
 const UPLOAD_TRUSTED_FOR: Duration = Duration::from_secs(2);
 /// A stop has saved by then, and leaves a longer scrub to the next job.
 const STOP_WAITS_FOR: Duration = Duration::from_secs(5);
-/// With this many checkpoints waiting for their deletion, the scrub goes before the next upload.
-const BACKLOG_MAX: usize = 4;
+/// With this many checkpoints waiting for their deletion, the next upload waits until they have gone.
+const BACKLOG_MAX: usize = 2;
 /// An upload cancels the reads that share a limited store, so only one shard in this many is read at once.
 const WAVES: usize = 4;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -29,16 +29,16 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 impl CheckpointManager {
     /// Retires the checkpoints that newer ones have replaced, once those have been read.
     pub(super) fn expire_after_scrub(&mut self, now: Now, cluster: &ClusterView) {
+        self.published.retain(|&(_, at)| now < at + UPLOAD_TRUSTED_FOR);
         let kept = cluster.spec.keep_last_checkpoints as usize;
-        let mut tier = self.store_tier(cluster);
+        let tier = self.store_tier(cluster);
         let readable = Vec::from_iter(tier.iter().filter(|it| it.is_readable).map(|it| it.step));
         let newest = &readable[readable.len().saturating_sub(kept.min(CHECKPOINTS_READ_MAX))..];
         let backlog = retention::expired(&tier, kept).len();
-        // A scrub that went on to each new checkpoint might never end, so one that is under way does not.
         let is_outdated = |it: &mut Scrub| {
             backlog == 0
                 || !it.steps.iter().all(|step| readable.contains(step))
-                || (it.trouble.is_some() || !it.has_begun) && it.steps != newest
+                || it.trouble.is_some() && it.steps != newest
         };
         if self.scrub.take_if(is_outdated).is_some() {
             self.cancel_scrub_jobs();
@@ -46,21 +46,35 @@ impl CheckpointManager {
         if backlog == 0 {
             return;
         }
-        let fresh = self.published.filter(|&(_, at)| kept > 1 && now < at + UPLOAD_TRUSTED_FOR);
-        let scrub = self.scrub.get_or_insert_with(|| {
-            let steps = newest.iter().filter(|&&step| fresh.is_none_or(|it| it.0 != step));
+        // A limited store may get its next checkpoint before the scrub ends. Reads of the newest
+        // still count then, so those come first, and one checkpoint is read for two uploads.
+        let reads_ahead = cluster.spec.store_mbit > 0 && backlog < BACKLOG_MAX && !cluster.stopping;
+        // Only where reads would hold up an upload is more than the latest one trusted.
+        let trusted = if cluster.spec.store_mbit > 0 { CHECKPOINTS_READ_MAX } else { 1 };
+        let fresh = self.published.iter().rev().take(trusted).filter(|_| kept > 1 && !reads_ahead);
+        let doubted = || self.scrub.iter().flat_map(|it| &it.doubted);
+        let fresh = fresh.map(|it| it.0).filter(|&step| doubted().all(|it| it.step != step));
+        let fresh = Vec::from_iter(fresh);
+        let scrub = self.scrub.get_or_insert_with(|| Scrub { began: now, ..Scrub::default() });
+        if scrub.steps != newest {
+            let steps = newest.iter().filter(|&it| !scrub.steps.contains(it));
             let shards = steps.filter_map(|&it| cluster.catalog.get(it)).flat_map(|it| &*it.shards);
-            let unread = shards.map(|placed| placed.shard).collect();
-            Scrub { steps: newest.to_vec(), unread, began: now, ..Scrub::default() }
-        });
+            scrub.unread.extend(shards.map(|placed| placed.shard));
+            scrub.unread.retain(|it| newest.contains(&it.id.step) && !fresh.contains(&it.id.step));
+            scrub.steps = newest.to_vec();
+            self.jobs.cancel(
+                |_, job| matches!(job, Job::Scrub { shard, .. } if !scrub.unread.contains(shard)),
+            );
+        }
         scrub.is_urgent = backlog >= BACKLOG_MAX && scrub.trouble.is_none();
         scrub.is_long = now > scrub.began + STOP_WAITS_FOR;
         if let Some(done) = self.scrub.take_if(|it| it.unread.is_empty()) {
-            tier.retain(|it| Some(&it.step) <= done.steps.last());
+            // The checkpoint that is on its way takes the last free place.
+            self.is_making_room |=
+                done.is_urgent || self.upload.is_some() || self.proposals.is_publishing();
             for step in retention::expired(&tier, kept) {
                 self.proposals.add(CatalogEntry::Expire { step, tier: Tier::Store });
             }
-            self.expire_after_scrub(now, cluster);
         }
     }
 
@@ -79,29 +93,37 @@ impl CheckpointManager {
 
     /// Whether the next upload waits, because a store that is never idle would grow without end.
     pub(super) fn is_scrub_first(&self, cluster: &ClusterView) -> bool {
-        self.scrub.as_ref().is_some_and(|it| it.is_urgent)
-            && self.upload.is_none()
-            && !cluster.stopping
+        self.is_making_room && self.upload.is_none() && !cluster.stopping
+    }
+
+    /// An urgent scrub has made room only once the files have gone. A sweep that fails holds up nothing.
+    pub(super) fn note_room(&mut self, cluster: &ClusterView, is_swept: bool) {
+        let is_deleting = self.is_retiring(cluster) || !is_swept && self.store.trouble.is_none();
+        self.is_making_room = self.scrub.as_ref().is_some_and(|it| it.is_urgent)
+            || self.is_making_room && is_deleting;
     }
 
     /// Whether checkpoints are about to leave the store, so that a stop should wait for that.
     pub(super) fn is_expiring(&self, cluster: &ClusterView) -> bool {
+        self.scrub.as_ref().is_some_and(|it| !it.is_long) || self.is_retiring(cluster)
+    }
+
+    fn is_retiring(&self, cluster: &ClusterView) -> bool {
         let mut listed = cluster.catalog.in_tier(Tier::Store);
-        self.scrub.as_ref().is_some_and(|it| !it.is_long)
-            || listed.any(|it| self.proposals.is_retiring(it.step, Tier::Store))
+        listed.any(|it| self.proposals.is_retiring(it.step, Tier::Store))
     }
 
     pub(super) fn assign_scrub_jobs(&mut self, now: Now, cluster: &ClusterView) {
-        let Some(scrub) = self.scrub.as_mut().filter(|it| now >= it.retry_at) else { return };
+        let Some(scrub) = self.scrub.as_ref().filter(|it| now >= it.retry_at) else { return };
         let moving = BTreeSet::from_iter(self.jobs.transfers().map(|(shard, _)| *shard));
         let is_due = |shard: &Shard| scrub.trouble.as_ref().is_none_or(|it| it.0 == *shard);
         let mut waiting = Vec::from_iter(scrub.unread.difference(&moving).copied().filter(is_due));
-        if cluster.spec.store_mbit > 0 {
+        waiting.sort_by_key(|it| Reverse(it.id.step));
+        if cluster.spec.store_mbit > 0 && !scrub.is_urgent {
             let newest = scrub.steps.last().and_then(|&step| cluster.catalog.get(step));
             waiting.truncate(newest.map_or(1, |it| it.shards.len().div_ceil(WAVES)));
         }
         let (count, bytes_per_s) = self.jobs.allowance(cluster, &waiting);
-        scrub.has_begun |= count > 0;
         for shard in waiting.into_iter().take(count) {
             if let Some(host) = self.reader_of(now, cluster, shard.id) {
                 self.jobs.assign(now, cluster, host, Job::Scrub { shard, bytes_per_s });

@@ -35,15 +35,23 @@ impl CheckpointManager {
         if is_reading_back || !self.is_scrub_first(cluster) {
             self.assign_uploads(now, cluster);
         }
-        let is_idle = self.upload.is_none() && !self.proposals.is_publishing();
-        if !is_reading_back && (is_idle || !has_upload_precedence(cluster)) {
+        if !is_reading_back && !self.has_upload_precedence(cluster) {
             self.assign_scrub_jobs(now, cluster);
         }
     }
 
+    /// Whether an upload gets all of the store's bandwidth, and a scrub none. A manifest needs none.
+    fn has_upload_precedence(&self, cluster: &ClusterView) -> bool {
+        let is_sending = |upload: &Upload| {
+            cluster.catalog.get(upload.step).is_some_and(|it| upload.sent.len() < it.shards.len())
+        };
+        (cluster.spec.store_mbit > 0 || cluster.stopping)
+            && self.upload.as_ref().is_some_and(is_sending)
+    }
+
     fn assign_uploads(&mut self, now: Now, cluster: &ClusterView) {
         let Some(checkpoint) = self.choose_upload(cluster) else { return };
-        if has_upload_precedence(cluster) {
+        if self.has_upload_precedence(cluster) {
             self.cancel_scrub_jobs();
         }
         let Some(upload) = &self.upload else { return };
@@ -163,7 +171,7 @@ impl CheckpointManager {
         match outcome {
             Outcome::Done => {
                 self.bad_in_store.retain(|id, _| id.step != step);
-                self.published = Some((step, now));
+                self.published.push((step, now));
                 self.proposals.add(CatalogEntry::Durable { step });
             }
             // The store lacks a shard that was uploaded, so the upload starts again. Shards that
@@ -186,6 +194,7 @@ impl CheckpointManager {
     fn retire_from_store(&mut self, now: Now, cluster: &ClusterView) {
         self.expire_after_scrub(now, cluster);
         let keep = Self::kept_by_sweep(cluster);
+        self.note_room(cluster, keep == self.swept);
         let sweeping = self.jobs.iter().any(|(_, job)| matches!(job, Job::Sweep { .. }));
         // The sweep does not wait for pending entries: with frequent saves, there always are some.
         if keep != self.swept && !sweeping {
@@ -212,11 +221,6 @@ impl CheckpointManager {
             self.jobs.assign(now, cluster, able[turn], job);
         }
     }
-}
-
-/// Whether an upload gets all of the store's bandwidth, and a scrub none.
-fn has_upload_precedence(cluster: &ClusterView) -> bool {
-    cluster.spec.store_mbit > 0 || cluster.stopping
 }
 
 pub(super) fn manifest(cluster: &ClusterView, checkpoint: &Checkpoint) -> Manifest {

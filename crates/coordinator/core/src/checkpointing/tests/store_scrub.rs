@@ -32,7 +32,9 @@ fn a_store_that_is_never_idle_does_not_grow_without_end() {
     rig.spec.store_mbit = 8;
     for step in 1..600 {
         rig.run_to(step);
-        assert!(stored(&rig).len() <= 6, "{:?}", stored(&rig));
+        let mut folders = Vec::from_iter(rig.store.shards.iter().map(|it| it.id.step));
+        folders.dedup();
+        assert!(folders.len() <= 4, "{folders:?}");
     }
     assert!(rig.durable.len() > 12);
 }
