@@ -39,6 +39,8 @@ const PARTS_WANTED: u64 = 32;
 const PART_BYTES_MAX: u64 = 64 << 20;
 /// The most parts that S3 accepts in one upload.
 const PARTS_MAX: u64 = 10_000;
+/// A store that refuses to delete more checkpoints than this counts as failing.
+const LOCKED_MAX: usize = 4;
 /// One request moves under 100 MB/s on S3.
 const PARTS_IN_FLIGHT: usize = 8;
 
@@ -498,12 +500,19 @@ impl Store {
         if !self.is_published(run, newest).await? {
             return Ok(());
         }
+        let mut stuck = Vec::new();
         for step in self.steps(run).await? {
             if step >= newest || keep.contains(&step) {
                 continue;
             }
             match self.has_unknown(run, step, |found| is_retired(step, found, retired)).await {
-                Ok(false) => self.remove(&folder(run, step)).await?,
+                Ok(false) => {
+                    if let Err(error) = self.remove(&folder(run, step)).await {
+                        tracing::warn!(%step, %error, "a checkpoint that cannot be deleted stays in the store");
+                        self.is_published(run, newest).await?;
+                        stuck.push((step, error));
+                    }
+                }
                 Ok(true) => {
                     tracing::debug!(%step, "a checkpoint that the log has not retired stays in the store");
                 }
@@ -514,7 +523,10 @@ impl Store {
                 }
             }
         }
-        Ok(())
+        // A few old checkpoints may be locked. Otherwise the store does not delete, and is failing.
+        let is_old = |step| retired.iter().any(|it| step < it.step && it.step < newest);
+        let failure = stuck.pop().filter(|it| stuck.len() >= LOCKED_MAX || !is_old(it.0));
+        failure.map_or(Ok(()), |(_, error)| Err(error))
     }
 
     async fn remove(&self, folder: &Path) -> Result<(), StoreError> {

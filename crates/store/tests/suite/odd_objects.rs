@@ -93,6 +93,19 @@ async fn a_sweep_keeps_what_it_cannot_read_and_goes_on() {
 }
 
 #[tokio::test]
+async fn a_sweep_goes_on_after_a_checkpoint_that_it_cannot_delete() {
+    let (_dir, store, folder) = store().await;
+    // Not even root can unlink a folder.
+    let path = folder.join("step-000000000001/manifest.json");
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    let retired = [1, 2].map(|step| manifest_of(step).id());
+    assert!(store.sweep(RUN, &[Step(2), Step(3)], &retired[..1]).await.is_err());
+    store.sweep(RUN, &[Step(3)], &retired).await.unwrap();
+    assert_eq!(store.steps(RUN).await.unwrap(), [1, 3].map(Step));
+}
+
+#[tokio::test]
 async fn foreign_names_and_links_are_passed_over() {
     let (_dir, store, folder) = store().await;
     for at in ["", "step-000000000001", "step-000000000003"].map(|it| folder.join(it)) {
