@@ -110,3 +110,29 @@ fn an_order_to_roll_back_that_was_not_needed_does_not_cut_the_next_wait_short() 
     assert!(trains(&mut world, 2, MINUTE * 6));
     assert_eq!(rollbacks(&world), []);
 }
+
+#[test]
+fn an_order_to_roll_back_lapses_if_the_hosts_wake_with_their_state() {
+    let mut world = at_step(noisy(), 1, 9);
+    world.host_nodes().for_each(|node| world.inflict(Fault::Pause(node), SECOND * 10));
+    world.run_for(SECOND * 8).unwrap();
+    give(&mut world, Command::Plan(PlanChange::RollBack));
+    let after = Some(world.committed());
+    give(&mut world, Command::Hold { after });
+    assert!(run(&world).is_rollback_ordered());
+    assert!(!trains(&mut world, 1, MINUTE));
+    black_out_holders(&mut world, [MINUTE * 5; 3]);
+    world.command(Command::Resume);
+    assert!(trains(&mut world, 2, MINUTE * 6));
+    assert_eq!(rollbacks(&world), []);
+}
+
+#[test]
+fn an_order_to_roll_back_does_not_cover_a_checkpoint_that_is_pinned_after_it() {
+    let mut world = saved_at_10(noisy(), 13);
+    black_out(&mut world, |_| (Disk::Empty, SECOND * 10));
+    world.run_for(SECOND * 7).unwrap();
+    give(&mut world, Command::Plan(PlanChange::RollBack));
+    give(&mut world, Command::Plan(PlanChange::Pin(Step(10))));
+    assert_waits(&mut world, MINUTE * 20, &["checkpoint 10, which is pinned"]);
+}

@@ -206,6 +206,8 @@ pub enum Entry {
     },
     /// Whether the hosts' script ends after a number of epochs, so that every step needs all batches.
     CountsEpochs(bool),
+    /// Hosts have the committed state, so an order to roll back does not cover the next restore.
+    StateSurvived,
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.

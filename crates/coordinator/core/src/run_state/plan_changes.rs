@@ -142,7 +142,11 @@ impl RunState {
             return out.push(Change::Refused(refusal));
         }
         match change {
-            PlanChange::Pin(step) => self.catalog.set_pinned(step, true),
+            PlanChange::Pin(step) => {
+                // An earlier order to roll back cannot have meant this checkpoint.
+                self.rollbacks.is_ordered = false;
+                self.catalog.set_pinned(step, true);
+            }
             PlanChange::Unpin(step) => self.catalog.set_pinned(step, false),
             PlanChange::Rewind { to } => self.rewind(to, out),
             PlanChange::Resize(groups) => {

@@ -54,7 +54,7 @@ pub(super) struct Rollbacks {
     pub must_restore: bool,
     /// Whether an operator has ordered a rollback since the last commit or confirmation.
     pub is_ordered: bool,
-    /// Whether a replay has reached the last commit since that order, which was therefore not needed.
+    /// Whether hosts have had the last commit's state since that order, which was therefore not needed.
     #[serde(default)]
     pub has_caught_up: bool,
     /// The latest step that `checkpoint save` or a stop has confirmed, or at which the run has finished.

@@ -43,6 +43,18 @@ impl RunState {
         self.rollbacks.is_ordered
     }
 
+    /// Whether a rollback is ordered, and the log has yet to learn what became of the hosts' state.
+    pub(crate) fn may_order_be_needless(&self) -> bool {
+        let it = &self.rollbacks;
+        it.is_ordered
+            && !(it.has_caught_up || self.loading || self.ending.is_some())
+            && self.position == self.committed()
+    }
+
+    pub(super) fn note_surviving_state(&mut self) {
+        self.rollbacks.has_caught_up |= self.may_order_be_needless();
+    }
+
     /// Whether the run has told its operator of a step that it cannot replay, and has not got past it.
     pub fn has_met_impasse(&self) -> bool {
         !self.rollbacks.found_by.is_empty() || self.rollbacks.has_replay_differed

@@ -7,7 +7,7 @@ use spareline_protocol::{Ending, HostId, Now, Refusal, Step};
 
 use super::{
     impasse_wait::{ImpasseWait, Sources, names},
-    pause::Pause,
+    pause::{Pause, has_every_rank_survived},
     restores::Restores,
     starting_hosts::StartingHosts,
 };
@@ -34,6 +34,9 @@ impl ImpasseWait {
         self.shown = None;
         if self.has_begun() && !last_vote::has_voters(cx.view()) {
             *self = Default::default();
+        }
+        if run_state.may_order_be_needless() && has_every_rank_survived(cx.view()) {
+            return Some(Entry::StateSurvived);
         }
         let impasse @ Impasse { step, .. } = run_state.impasse()?;
         let sources = sources(cx, step);

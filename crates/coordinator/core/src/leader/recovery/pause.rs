@@ -157,6 +157,15 @@ pub(crate) fn lost_lane(view: View) -> Option<Rank> {
         .find(|&rank| !(view.run_state.is_loading() && is_copy_arriving(view, rank)))
 }
 
+/// Whether each rank's state is on a live host.
+pub(super) fn has_every_rank_survived(view: View) -> bool {
+    let has_copy = |host| {
+        view.is_alive(host) && view.copy(host).is_some() && check_last_copy(view, host).is_none()
+    };
+    let assignments = view.run_state.assignments();
+    view.run_state.spec().ranks().all(|rank| assignments.lane_hosts(rank).any(has_copy))
+}
+
 /// Whether a host is still receiving, installing or verifying this rank's state, and so may need
 /// nothing more from a source that is gone.
 fn is_copy_arriving(view: View, rank: Rank) -> bool {
