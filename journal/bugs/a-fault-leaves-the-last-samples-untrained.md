@@ -1,24 +1,25 @@
 # A fault leaves the last samples untrained
 
-Ids: 9c8-K14. It was a known issue, and the independent check of the record made a case of it.
+Ids: 9c8-K14. **It is still open.** It was a known issue, and the independent check of the record made a case of it.
 
-**How it showed.** One worker was killed in a run of `epochs=1`. The job exited 0, and some samples had been in no step.
+**How it shows.** One worker is killed in a run of `epochs=1`. The job exits 0, and some samples have been in no step.
 
-**Cause.** Epochs become a number of steps. A group that had sat out k of them never reached its last k batches.
+**Cause.** Epochs become a number of steps. A group that has sat out k of them never reaches its last k batches.
 
-**Fix.** Hosts say whether their script ends after a number of epochs, and the log keeps that. Such a run has a constant global batch in place of an
-elastic one: another group computes an absent group's batch, as an extra pass of the same step. That covers `epochs=`, `Stream(epochs=)` and the
-trainers' epochs. The `committed` event names those absent groups, so that the audit can follow.
+**A fix that failed.** Hosts said whether their script counts epochs, and such a run got [a constant global batch](../a-constant-global-batch.md):
+another group computed an absent group's batch in the same step. A kill then lost no sample. But every run with `epochs=` had the weaknesses of
+`"constant"`, and an independent test of the change found five regressions. So it was undone.
 
-| Option | Verdict |
-|---|---|
-| Add steps at the end | Not built. Schedules and the trainers count on the number of steps. |
-| Stay elastic, and deal the owed batches to all groups later | Not built. It costs about 1/N of the extra time. But a sum would need more parts than groups, a stream's batches cannot be dealt out, and the last step needs stand-ins anyway. |
-| **Stand-ins in the step itself** | Chosen. No batch is ever owed, so stops, rollbacks and `--from-store` stay as they are. |
+| Id | Trigger | What happened | Likely cause, from the logs and the code |
+|---|---|---|---|
+| 9c8-batches-1 | A batch crashes its process, with two groups | Restores without end, or with spares a sound batch was skipped in 2 of 8 runs | The stand-in's crash counts against its own batch. |
+| 9c8-batches-3 | A service that a `for` loop's body uses is away for 3 s | A sound batch was skipped, and the job exited 0 | The stand-in meets the same outage at once, which counts as proof. |
+| 9c8-batches-4 | A sample crashes a stream's reader | Every group died, after each restore again | Each stand-in seeks to that sample. |
+| 9c8-batches-5 | A sound batch takes 25 s, with two groups | No commit in 240 s | Each group's return calls off the other's pass. |
+| 9c8-batches-6 | A batch gets its process killed | Restores without a commit, a skip or a halt | A kill counts against no batch, and each group gets the batch in turn. |
 
-**Test.** `test_a_kill_leaves_no_sample_untrained`.
+All five remain bugs of `global_batch = "constant"`. Their cases are in `python/tests/open_bugs/batches/`.
 
-**Cost.** That of [a constant batch](../a-constant-global-batch.md): while a group is out a step takes twice as long, and the planner gives 95.0% in place of 97.9%, or far less
-if spares run out. A batch that ends its process also ends its stand-in's, which in a run of two groups forces a restore (9c8-K48). `"balanced"` costs less time, and `steps=` stays elastic.
-
-**What is left.** A group that fell behind before the upgrade, or in a job that asked for steps, stays behind.
+**What is left to try.** Stay elastic, and train the owed batches as extra passes, dealt to all groups, within the same number of steps.
+That should cost about 1/N of the stand-ins' extra time. But a sum needs more parts than groups, a stream's batches cannot be dealt out,
+and a fault in the last step needs stand-ins anyway. Adding steps at the end is no way out: schedules and the trainers count on the number of steps.

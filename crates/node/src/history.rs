@@ -35,8 +35,6 @@ pub enum Event<'a> {
         step: Step,
         #[serde(serialize_with = "as_list")]
         groups: &'a GroupSet,
-        #[serde(skip_serializing_if = "Vec::is_empty")]
-        stood_in_for: Vec<GroupId>,
     },
     /// The checkpoint is complete on the hosts' disks.
     Checkpoint { step: Step, shards: Vec<ShardCopies> },
@@ -300,8 +298,7 @@ mod tests {
 
         let history = History::open(Some(&path)).unwrap();
         let (step, group, rank) = (Step(3), GroupId(2), Rank(1));
-        let groups = &[group].into_iter().collect();
-        history.record(9, Event::Committed { step, groups, stood_in_for: Vec::new() });
+        history.record(9, Event::Committed { step, groups: &[group].into_iter().collect() });
         history.record(9, Event::Restored { step, group, rank, digest: Digest(255) });
         history.note(10, "fenced", json!({"group": 2}));
 

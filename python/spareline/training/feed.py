@@ -14,13 +14,7 @@ from spareline import job, launcher, world
 from spareline._native import Done, SparelineError, Task
 from spareline.data import lending, outage, resume_points, returning
 from spareline.data.batch import BatchId
-from spareline.data.loader import (
-    COUNTS_EPOCHS,
-    BatchFunction,
-    Load,
-    open_source,
-    without_batch_sampler,
-)
+from spareline.data.loader import BatchFunction, Load, open_source, without_batch_sampler
 from spareline.data.microbatches import OR_CONSTANT, DealtMicrobatches, Piece
 from spareline.data.private import copy_of
 from spareline.data.rebuilding import deep_copy
@@ -103,10 +97,6 @@ class Feed:
             assert per_epoch is not None
             steps = min(epochs * per_epoch, steps or epochs * per_epoch)
         trainer.last_step = steps
-        are_steps_epochs = steps is not None and (
-            epochs is not None or hasattr(data, COUNTS_EPOCHS)
-        )
-        source.ends_with_epochs = are_steps_epochs or bool(self.stream and self.stream.is_finite)
 
     def take_slot(self, slot: Task.Prepare) -> None:
         """Refuses a script whose batches do not suit the run."""

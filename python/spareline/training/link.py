@@ -74,7 +74,6 @@ class Link:
             trainer.state.describe_inventory(
                 None if trainer.sharding else trainer.update.tried_gradient
             ),
-            source.ends_with_epochs,
         )
         host.after_each_snapshot(self.snapshots.end)
         host.serve_snapshots(self.snapshots.view)

@@ -3,7 +3,7 @@
 //! Where coordinators disagree, the first one's entry is used here, and the checks report the
 //! difference.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::record::{Event, Group, Index, Kind, Record, Shard, Step};
 
@@ -22,8 +22,6 @@ pub struct Log<'a> {
     pub rollbacks: BTreeMap<Step, Rollback>,
     /// The number of groups that the run began with, if its global batch is constant.
     pub constant_groups: Option<u32>,
-    /// The absent groups whose batches a step has. A run that counts epochs has those in any case.
-    pub stood_in_for: BTreeSet<(Step, Group)>,
     /// The number of groups from each of these steps on.
     pub resizes: BTreeMap<Step, u32>,
     /// The run's `min_groups` before each of these steps, and from it on.
@@ -113,8 +111,7 @@ impl<'a> Log<'a> {
     fn learn(&mut self, event: &'a Event) {
         let seen = Seen::of(event);
         match &event.kind {
-            Kind::Committed { step, groups, stood_in_for } => {
-                self.stood_in_for.extend(stood_in_for.iter().map(|&group| (*step, group)));
+            Kind::Committed { step, groups } => {
                 self.commit(*step, groups).seen.get_or_insert(seen).merge(seen);
             }
             Kind::Checkpoint { step, shards } => {
@@ -172,10 +169,7 @@ impl<'a> Log<'a> {
         let resized = self.resizes.range(..=step).next_back().map(|it| *it.1);
         Some(match self.constant_groups.filter(|_| !present.is_empty()) {
             Some(at_first) => (0..resized.unwrap_or(at_first)).collect(),
-            None => {
-                let absent = self.stood_in_for.range((step, 0)..(step + 1, 0)).map(|it| it.1);
-                BTreeSet::from_iter(absent.chain(present.iter().copied())).into_iter().collect()
-            }
+            None => present.clone(),
         })
     }
 

@@ -98,11 +98,7 @@ fn write_history(history: &History, run_state: &RunState, index: u64, change: &C
         ShardCopies { start: placed.shard.start, stop: placed.shard.stop, nodes }
     };
     let event = match change {
-        Change::Committed { step, groups, .. } => {
-            let batches = run_state.steps().groups(*step).unwrap_or(groups);
-            let stood_in_for = batches.without(groups).iter().collect();
-            Event::Committed { step: *step, groups, stood_in_for }
-        }
+        Change::Committed { step, groups, .. } => Event::Committed { step: *step, groups },
         Change::Catalog(CatalogChange::Complete { step, shards }) => {
             if shards.iter().any(PlacedShard::is_lone) {
                 return;

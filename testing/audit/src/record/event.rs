@@ -80,8 +80,6 @@ pub enum Kind {
     Committed {
         step: Step,
         groups: Vec<Group>,
-        #[serde(default)]
-        stood_in_for: Vec<Group>,
     },
     Checkpoint {
         step: Step,

@@ -107,7 +107,6 @@ impl RunState {
                 self.set_last_step(Some(step));
                 self.set_participants(self.participants.clone(), false, out);
             }
-            Entry::CountsEpochs(counts_epochs) => self.count_epochs(counts_epochs, out),
             Entry::NoLastStep => self.set_last_step(None),
             Entry::Hold { after, then_stop } => {
                 if then_stop {

@@ -16,34 +16,13 @@ use std::time::Duration;
 
 use spareline_protocol::{GlobalBatch, GroupId, GroupSet, Part, Rank, StandIn, Step, StepSize};
 
-use super::{Change, RunState, deal::Deal};
+use super::{RunState, deal::Deal};
 
 impl RunState {
-    /// What becomes of an absent group's batch. Epochs have a fixed number of steps, in which a group
-    /// that had sat out would never reach its last batches. So those are not elastic.
-    pub fn global_batch(&self) -> GlobalBatch {
-        match self.spec.global_batch {
-            GlobalBatch::Elastic if self.counts_epochs() => GlobalBatch::Constant,
-            chosen => chosen,
-        }
-    }
-
-    /// See [`spareline_protocol::Settings::counts_epochs`].
-    pub fn counts_epochs(&self) -> bool {
-        self.plan.counts_epochs
-    }
-
-    pub(super) fn count_epochs(&mut self, counts_epochs: bool, out: &mut Vec<Change>) {
-        self.plan.counts_epochs = counts_epochs;
-        if !self.participants.is_empty() {
-            self.drop_passes(out);
-        }
-    }
-
     /// Whether the step in flight has a batch even of a group that leaves it. To go on without that
     /// group then saves no pass, and keeps no batch out.
     pub fn are_batches_fixed(&self) -> bool {
-        self.global_batch() != GlobalBatch::Elastic || self.position < self.committed()
+        self.spec.global_batch != GlobalBatch::Elastic || self.position < self.committed()
     }
 
     /// Whether a group's batch can be loaded only by reading through those before it.
@@ -68,7 +47,7 @@ impl RunState {
     /// Whether the parts of the step in flight have pieces of absent groups' batches. A pass that fails
     /// then does not show which batch is at fault.
     pub fn has_pieces(&self) -> bool {
-        self.global_batch() == GlobalBatch::Balanced && self.shared_out().next().is_some()
+        self.spec.global_batch == GlobalBatch::Balanced && self.shared_out().next().is_some()
     }
 
     /// By how much a part may outlast one that takes `pass`. It may have one micro-batch more, and that
@@ -91,7 +70,7 @@ impl RunState {
 
     /// The groups whose batches the step in flight uses up.
     pub(super) fn step_batches(&self) -> GroupSet {
-        match (self.steps.groups(self.position.next()), self.global_batch()) {
+        match (self.steps.groups(self.position.next()), self.spec.global_batch) {
             (Some(logged), _) => logged.clone(),
             (None, GlobalBatch::Elastic) => self.contributors(),
             (None, _) => self.spec.group_ids().collect(),
@@ -169,7 +148,7 @@ impl RunState {
             present.without(&it.groups).is_empty()
                 && it.stand_ins.iter().all(|it| present.contains(it.by))
         };
-        match (self.steps.parts(step), self.global_batch(), so_far) {
+        match (self.steps.parts(step), self.spec.global_batch, so_far) {
             (Some(logged), ..) => logged.clone(),
             _ if former.paused_in == step => self.step_batches(),
             (None, GlobalBatch::Balanced, None) => present.clone(),

@@ -204,8 +204,6 @@ pub enum Entry {
         /// then makes room.
         state_to_save: Option<Vec<Digest>>,
     },
-    /// Whether the hosts' script ends after a number of epochs, so that every step needs all batches.
-    CountsEpochs(bool),
     /// Hosts have the committed state, so an order to roll back does not cover the next restore.
     StateSurvived,
 }

@@ -114,7 +114,7 @@ impl Timeline {
                     *step,
                     groups,
                     spec.groups.max(groups.len() as u32),
-                    run_state.global_batch(),
+                    spec.global_batch,
                     *loss,
                 );
                 self.is_idle = run_state.is_held() && *step == run_state.committed();

@@ -10,13 +10,9 @@ use crate::{
     run_state::{Entry, RunState},
 };
 
+/// What hosts have reported for ranks whose settings the log does not have yet.
 #[derive(Default)]
-pub(super) struct UnloggedSettings {
-    /// What hosts have reported for ranks whose settings the log does not have yet.
-    by_host: BTreeMap<HostId, (Rank, Settings)>,
-    /// What the latest host has said.
-    counts_epochs: Option<bool>,
-}
+pub(super) struct UnloggedSettings(BTreeMap<HostId, (Rank, Settings)>);
 
 impl UnloggedSettings {
     pub fn note(&mut self, cx: &mut Context, host: HostId, rank: Rank, settings: Settings) {
@@ -28,26 +24,21 @@ impl UnloggedSettings {
             None => check_fit(run_state, rank, &settings),
         };
         if let Err(refusal) = verdict {
-            return cx.tell(host, Notice::Refused(refusal));
-        }
-        self.counts_epochs = Some(settings.counts_epochs);
-        if logged.is_none_or(|it| settings.completes(it))
+            cx.tell(host, Notice::Refused(refusal));
+        } else if logged.is_none_or(|it| settings.completes(it))
             && rank.0 < run_state.spec().hosts_per_group
         {
-            self.by_host.insert(host, (rank, settings));
+            self.0.insert(host, (rank, settings));
         }
     }
 
     /// The entry that must be in the log before a step is computed with these settings.
     pub fn log(&mut self, cx: &mut Context) -> Option<Entry> {
-        for (host, (rank, settings)) in std::mem::take(&mut self.by_host) {
+        for (host, (rank, settings)) in std::mem::take(&mut self.0) {
             self.note(cx, host, rank, settings);
         }
-        let Some((_, first)) = self.by_host.values().next() else {
-            let news = self.counts_epochs.take().filter(|&it| it != cx.run_state.counts_epochs());
-            return news.map(Entry::CountsEpochs);
-        };
-        let alike = self.by_host.values().filter(|(_, settings)| settings == first);
+        let (_, first) = self.0.values().next()?;
+        let alike = self.0.values().filter(|(_, settings)| settings == first);
         let mut ranks: Vec<_> = alike.map(|(rank, _)| *rank).collect();
         ranks.sort_unstable();
         ranks.dedup();
@@ -55,7 +46,7 @@ impl UnloggedSettings {
     }
 
     pub fn forget(&mut self, host: HostId) {
-        self.by_host.remove(&host);
+        self.0.remove(&host);
     }
 }
 

@@ -72,8 +72,7 @@ impl Stragglers {
         let senders: Vec<_> = senders.filter(|it| passes(it.0.group) == 1).collect();
         let earlier = std::mem::take(self).streaks;
         let spec = run_state.spec();
-        self.whole_batches =
-            (run_state.global_batch() == GlobalBatch::Constant).then_some(spec.groups);
+        self.whole_batches = (spec.global_batch == GlobalBatch::Constant).then_some(spec.groups);
         for (slot, computed) in groups {
             self.passes.insert(slot.group, computed);
             // A slow link delays the step as a slow processor does, but only receivers can see it.
