@@ -125,6 +125,22 @@ fn a_stop_does_not_wait_for_a_step_that_no_disk_takes() {
 }
 
 #[test]
+fn a_hold_does_not_wait_for_a_step_that_no_disk_takes() {
+    for delay_s in [0, 30] {
+        let mut world = at_step(shape(2, 1), 1, 3);
+        world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), SECOND * 100));
+        assert_eq!(world.run_for(SECOND * delay_s), Ok(()));
+        world.command(Command::Hold { after: None });
+        let is_held = |it: &World| it.run_state().is_some_and(|it| it.is_held());
+        assert_eq!(world.run_until(SECOND * 30, is_held), Ok(true));
+        assert_eq!(world.run_for(SECOND * 120), Ok(()));
+        assert_eq!(world.committed(), Step(3));
+        world.command(Command::Resume);
+        train(&mut world, 3, 30);
+    }
+}
+
+#[test]
 fn the_slower_disk_of_a_stripe_does_not_set_the_pace() {
     let mut shape = Shape { compute_time: SECOND / 100, sum_sync_time: SECOND / 20, ..shape(4, 2) };
     shape.spec.min_groups = 4;

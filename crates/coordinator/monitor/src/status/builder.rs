@@ -468,6 +468,11 @@ fn of_run(status: &Status, run_state: &RunState) -> Diagnosis {
                     .into(),
             ),
         ),
+        Phase::Training if run_state.stored_sums().lacks_disk() => (
+            State::Paused,
+            format!("step {} waits, because no disk takes its gradient", step.next()),
+            Some("free space on the hosts' disks or add a spare, and the run goes on".into()),
+        ),
         Phase::Training if status.participants.len() == groups as usize => (
             State::Training,
             format!("all {groups} groups are at work on step {}", step.next()),

@@ -54,7 +54,7 @@ impl Stop {
         }
         if !run_state.is_held() {
             if !is_asked_to_stop {
-                return is_job_ending(cx).then_some(stop);
+                return is_job_ending(cx).then_some(stop).or_else(|| hold_sooner(run_state));
             }
             if step < run_state.committed() {
                 let lacks_sum = cx.storage.sums.holds_up_replay(view);
@@ -140,6 +140,13 @@ impl Stop {
             && review::awaits_next_pass(view);
         review::log_next_passes(view).or_else(|| (!awaits_pass).then(|| last_vote::stop(view)))
     }
+}
+
+/// A hold does not wait for the step in flight if no disk takes its sum.
+fn hold_sooner(run_state: &RunState) -> Option<Entry> {
+    let after = run_state.committed();
+    let is_stuck = run_state.hold()?.after == after.next() && run_state.stored_sums().lacks_disk();
+    is_stuck.then_some(Entry::Hold { after, then_stop: false })
 }
 
 /// Whether a scheduler is ending the job, so that the run should stop cleanly. Every live host with
