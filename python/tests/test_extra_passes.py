@@ -130,6 +130,31 @@ def test_a_new_process_evaluates_with_what_the_body_sets_for_that_step(cluster: 
     assert {tuple(it) for it in said(cluster, "evaluations")} == {(4, 1 / 4)}
 
 
+BAD_BATCH = """
+model = torch.nn.Linear(4, 4)
+run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+run.evaluate(lambda index, count: {"count": 1}, every=4)
+
+for batch in run.batches(lambda _: torch.randn(4), steps=int(sys.argv[2])):
+    if sys.argv[2] == "5" and run.current_step == 4:
+        say("tried", run.batch_id.batch)
+        if run.batch_id.batch == 3:
+            assert sys.argv[3] == "crashes"
+            os.kill(os.getpid(), 9)
+    model(batch).sum().backward()
+    if commit := run.step():
+        say("steps", commit.step)
+"""
+
+
+@pytest.mark.parametrize("how", ["raises", "crashes"])
+def test_an_extra_pass_that_has_ended_its_process_gets_another_batch(cluster: Cluster, how: str):
+    for steps in "4", "5":
+        train(cluster, "--groups 1 --spares 1", BAD_BATCH, steps, how)
+    assert set(said(cluster, "tried")) >= {3, 2}
+    assert said(cluster, "steps")[-1] == 5
+
+
 WITHOUT_AUTOGRAD = """
 model = torch.nn.Linear(4, 4)
 optimizer = torch.optim.AdamW(model.parameters())

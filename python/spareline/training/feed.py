@@ -146,7 +146,7 @@ class Feed:
             # Most passes cannot be interrupted, so the host would be blamed a second time.
             self.failure = Done.Failed()
             return None
-        batch_id, group = self._batch_of(task.group, task.batch, task.dealt), task.members.group
+        batch_id, group = self.batch_of(task.group, task.batch, task.dealt), task.members.group
         if task.control is not None:
             batch_id = self._ahead_of(batch_id, 1 << task.control % _CONTROL_DISTANCES)
         elif task.group == group:
@@ -159,7 +159,7 @@ class Feed:
             # Loading it again would make the group late again. A stream keeps its own copy.
             with suppress(RuntimeError, TypeError):  # Not every batch can be copied.
                 self._late = (batch_id, self.source.phase()), deep_copy(batch), self.failure
-        others = (Piece(self._batch_of(*of), *share) for of, share in task.pieces)
+        others = (Piece(self.batch_of(*of), *share) for of, share in task.pieces)
         self._pieces, self.samples = [Piece(batch_id), *others], self._count_samples(batch)
         if self._is_balanced:
             batch = self._dealt = self._with_pieces(task, batch)
@@ -227,7 +227,7 @@ class Feed:
     def _current_step(self) -> int:
         return self._position.step
 
-    def _batch_of(self, group: int, batch: int, dealt: tuple[int, int] | None) -> BatchId:
+    def batch_of(self, group: int, batch: int, dealt: tuple[int, int] | None) -> BatchId:
         batch_id = self._trainer.batch_id(group, batch)
         if dealt is None:
             return batch_id

@@ -272,6 +272,7 @@ class Loop:
             self._entry.end_pass()
             trainer.overlap.end_pass()
             self._feed.end_pass()
+            self._extra.end_pass()
             self.checks.after_pass(position.step)
             trainer.state.masters.attach()
             trainer.state.resume_points.sizes.end_pass(is_warmup=batch_id is None)
@@ -497,7 +498,7 @@ class Loop:
 
     def _rehearse(self, task: Task, step: int, log_step: int) -> Pass:
         """The task is begun again afterwards."""
-        this = self._extra.pass_for(step, log_step)
+        this = self._extra.pass_for(step, log_step, task)
         self._stage, self._waiting, self.position.script_step = Stage.REHEARSE, task, None
         self._held.enter_context(self.link.in_user_code(0))
         return this
