@@ -46,7 +46,7 @@ run = spareline.Run(model, torch.optim.SGD(model.parameters()))
 
 def evaluate(place):
     if place == sys.argv[2] and run.current_step == 3 and run.group == 0:
-        say("modes", [model.training, torch.is_grad_enabled()])
+        say("modes", [model.training, torch.is_grad_enabled() != (place == "in no_grad")])
         model.eval()
         torch.set_grad_enabled(False)
         if dist.get_rank() == 1:
@@ -59,14 +59,18 @@ def train_step(batch):
     evaluate("before")
     say("modes", [model.training, torch.is_grad_enabled()])
     model(batch).sum().backward()
-    if run.step():
+    if sys.argv[2] == "in no_grad":
+        with torch.no_grad():
+            if run.step():
+                evaluate("in no_grad")
+    elif run.step():
         evaluate("after")
 
 run.train(train_step, lambda _: torch.randn(4), steps=5)
 """
 
 
-@pytest.mark.parametrize("place", ["before", "after"])
+@pytest.mark.parametrize("place", ["before", "after", "in no_grad"])
 def test_a_rank_whose_mate_dies_in_an_evaluation_trains_on_as_before(cluster: Cluster, place: str):
     options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 0"
     train(cluster, options, SHARDED + INTERRUPTED, place)

@@ -11,6 +11,8 @@ A pass that is thrown away leaves no mode behind, and neither does code that an 
 
 from contextlib import ExitStack
 
+import torch
+
 from spareline.checks.observer import Observer
 from spareline.data.batch import seed_everything
 from spareline.training.first_values import FirstValues
@@ -33,6 +35,7 @@ class Entry:
         #: The modes to return to when the body ends, and if it raises.
         self._at_end: Noted | None = None
         self._on_error: Noted | None = None
+        self._began_with_autograd = True
         #: What lasts until `run.step`, and until the end of the body.
         self._in_pass, self._in_body = ExitStack(), ExitStack()
 
@@ -52,6 +55,7 @@ class Entry:
         # A switch that the script makes only once must outlast its pass.
         is_undone = is_real and not self._checks.may_switch_once()
         self._on_error = modes.note() if is_undone else None
+        self._began_with_autograd = torch.is_grad_enabled()
         seed_everything(this.batch_id.seed if this.seed is None else this.seed)
 
     def end_pass(self) -> None:
@@ -63,7 +67,8 @@ class Entry:
         self._on_error = None
 
     def after_step(self) -> None:
-        self._on_error = self._modes.note()
+        # The script may call `run.step` in a `no_grad` block, which an exception would leave.
+        self._on_error = self._modes.note()._replace(has_autograd=self._began_with_autograd)
 
     def end(self) -> None:
         if self._at_end is not None:
