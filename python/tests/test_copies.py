@@ -1,5 +1,6 @@
 """`--weights-only` gives what a script would have that had loaded the weights itself."""
 
+from contextlib import nullcontext
 from copy import deepcopy
 
 import pytest
@@ -80,3 +81,28 @@ def test_a_copy_that_is_not_saved_is_refused_until_it_is_excluded(weights: dict)
         train(build(), lambda _: {})
     spareline.exclude_from_state(reference)
     train(build(), lambda _: {})
+
+
+@pytest.mark.parametrize("user", ["nothing", "the pass", "the code after it", "an evaluation"])
+def test_a_layer_that_was_cloned_is_refused_only_if_it_is_used(weights: dict, user: str):
+    layer, model = build()[2], build()
+    run = spareline.Run(model, MasterSGD(model.parameters()))
+
+    def plain(batch):
+        model(batch).sum().backward()
+        return run.step()
+
+    def before(batch):
+        plain(layer(batch).detach())
+
+    def after(batch):
+        model(batch).sum().backward()
+        if run.step():
+            layer(batch)
+
+    if user == "an evaluation":
+        run.evaluate(lambda index, count: {"sum": layer[0].weight.sum()}, every=5)
+    step = {"the pass": before, "the code after it": after}.get(user, plain)
+    refused = pytest.raises(spareline.BadInputError, match=r"`Sequential\.0\.weight` is a copy")
+    with nullcontext() if user == "nothing" else refused:
+        run.train(step, lambda _: torch.randn(3, 4).bfloat16(), steps=2)

@@ -25,7 +25,7 @@ from spareline.checks.unsaved_tensors import SAVE_IT, UnsavedTensors, find_insta
 from spareline.checks.unsaved_variables import Finding, Script, UnsavedVariables
 from spareline.errors import RestartRequired, refusal
 from spareline.gradients.averaging import Gradients
-from spareline.heuristics import Check, host_locals
+from spareline.heuristics import Check, host_locals, unless_unreadable
 from spareline.state.attributes import Value, differences, is_progression
 from spareline.state.model import Place
 from spareline.state.state import State
@@ -56,6 +56,7 @@ class LoopChecks:
         self._model, self._state, self._probes = model, state, probes
         #: Where the script's code begins: its loop, or the methods of these names of some objects.
         self._roots: list[object] = []
+        self._evaluations: list[object] = []
         self._hook_names: list[str] = []
         self._ignored: Sequence[str] = ()
         #: These exist once this process has run a pass.
@@ -89,6 +90,9 @@ class LoopChecks:
     def watch_loop(self, loop: object) -> None:
         """`loop` is the step function, or the loop over `run.batches` if it was found."""
         self._roots.insert(0, loop)
+
+    def watch_evaluation(self, function: object) -> None:
+        self._evaluations.append(function)
 
     def watch_hooks(
         self, owners: Iterable[object], names: Iterable[str], ignored: Sequence[str]
@@ -239,6 +243,14 @@ class LoopChecks:
                     self._model, self._state, self._gradients.storages, self._is_used
                 )
                 self._tensors.search()
+
+    def may_call(self, modules: Iterable[nn.Module]) -> bool:
+        """Whether the loop, its hooks or an evaluation may refer to any of these."""
+        script = self._script()._replace(roots=self._roots and [*self._roots, *self._evaluations])
+        with unless_unreadable:
+            search = script.read(is_whole=True).search
+            return not search.is_complete or any(id(it) in search.found for it in modules)
+        return True
 
     def _script(self) -> Script:
         return Script(self._model, self._saved, self._roots, self._on_step, self._hook_names)

@@ -7,7 +7,7 @@ both begin as zeros. So a whole set of tensors must match, by their names or by 
 
 import gc
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import torch
 from torch import Tensor, nn
@@ -24,12 +24,15 @@ from spareline.tensors import storage_address
 # Most tensors of one shape already differ in so many elements.
 _FIRST_ELEMENTS = 16
 
+#: Whether the script may call any of these modules while it trains.
+MayCall = Callable[[Iterable[nn.Module]], bool]
+
 
 class Copies:
     """Build it before the model's tensors are replaced, and call `refill` afterwards."""
 
-    def __init__(self, state: State, optimizers: Sequence[Optimizer]) -> None:
-        self._state = state
+    def __init__(self, state: State, optimizers: Sequence[Optimizer], may_call: MayCall) -> None:
+        self._state, self._may_call = state, may_call
         self._sources: dict[str, Tensor] = state.parameters | state.buffers.committed
         self._endings = defaultdict(list)
         for name in self._sources:
@@ -137,11 +140,12 @@ class Copies:
         found = [(name, getattr(*place, None)) for name, place in state.inventory.unsaved.items()]
         gc.collect()
         inside = set(map(id, state.inventory.model.modules()))
-        for module in _native.instances(gc.get_objects(), [nn.Module]):
+        for outermost in _outermost_modules():
             with unless_unreadable:
-                if id(module) not in inside and not is_excluded(module):
-                    own = module.named_parameters(type(module).__name__, recurse=False)
-                    found += own
+                if not self._is_template(outermost):
+                    for name, module in outermost.named_modules(prefix=type(outermost).__name__):
+                        if id(module) not in inside and not is_excluded(module):
+                            found += module.named_parameters(name, recurse=False)
         buffers = (getattr(*place) for place in state.buffers.places.values())
         held = [*self._sources.values(), *buffers, *state.extras.held_tensors()]
         saved = {0, *map(storage_address, held)}  # One at 0 has no memory.
@@ -151,6 +155,23 @@ class Copies:
                 if isinstance(tensor, Tensor) and storage_address(tensor) not in saved:
                     unsaved.append((name, tensor))
         return unsaved
+
+    def _is_template(self, module: nn.Module) -> bool:
+        """Such as the layer that `nn.TransformerEncoder` has cloned, and that nothing calls."""
+        model, *parts = self._state.inventory.model.modules()
+        ours, whole_models = (
+            {plain_name(k) for k, _ in it.named_parameters()} for it in (module, model)
+        )
+        is_part = ours != whole_models and any(isinstance(it, type(module)) for it in parts)
+        return bool(ours) and is_part and not self._may_call(module.modules())
+
+
+def _outermost_modules() -> list[nn.Module]:
+    modules, children = _native.instances(gc.get_objects(), [nn.Module]), set[int]()
+    for module in modules:
+        with unless_unreadable:
+            children.update(map(id, module.children()))
+    return [it for it in modules if id(it) not in children]
 
 
 def _cuts(name: str) -> list[tuple[str, str]]:

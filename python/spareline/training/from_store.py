@@ -12,18 +12,18 @@ from spareline.data.loader import BatchLoader
 from spareline.data.source import Source
 from spareline.errors import OR_WEIGHTS_ONLY, refusal
 from spareline.heuristics import Check
-from spareline.state.copies import Copies
+from spareline.state.copies import Copies, MayCall
 from spareline.state.inheritance import Heir, Inheritance
 from spareline.state.state import State
 from spareline.training import recounted
 
 
 def start_from(
-    origin: Origin, state: State, heir: Heir, source: Source | None, own: BatchId
+    origin: Origin, state: State, heir: Heir, source: Source | None, own: BatchId, may_call: MayCall
 ) -> None:
     """Goes over the initial state. `own` is any batch of this rank's."""
     inheritance = Inheritance(state, heir, weights_only=origin.takes == "weights")
-    copies = Copies(state, heir.optimizers) if origin.takes == "weights" else None
+    copies = Copies(state, heir.optimizers, may_call) if origin.takes == "weights" else None
     progress = origin.read(inheritance.add)
     inheritance.take_entries()
     if copies is not None:

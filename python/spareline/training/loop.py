@@ -94,6 +94,7 @@ class Loop:
             restore=trainer.seed.restore,
             taking_long=link.in_user_code,
         )
+        trainer.seed.may_call = self.checks.may_call
         self._feed = Feed(trainer, position, link)
         self._extra = ExtraBatches(trainer, position, link, self._feed)
         self.crashes = Crashes(trainer, position, self._feed.later_loads.refuse_edits)
@@ -126,6 +127,7 @@ class Loop:
                 "call it once before the loop, and read `evaluation` from what run.step() returns",
             )
         self.shared_evaluation.plan(function, every, parts)
+        self.checks.watch_evaluation(function)
 
     def passes(
         self, data: Data, steps: int | None, epochs: int | None, connect: Connect
