@@ -9,6 +9,7 @@ from torch.optim import lr_scheduler as lr
 from torch.optim.swa_utils import SWALR
 
 import spareline
+from spareline.state.settings import SettingsHistory
 from trainer_faults import change_settings, use_stub
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
@@ -136,6 +137,69 @@ def test_one_of_pytorchs_schedulers_whoever_steps_it(monkeypatch, name: str, eve
 )
 def test_schedulers_that_share_the_rate_or_hide_their_settings(monkeypatch, make):
     check(monkeypatch, make)
+
+
+class Rising(lr.LRScheduler):
+    def get_lr(self) -> list[float]:
+        return [it * (self.last_epoch + 1) / 5 for it in self.base_lrs]
+
+
+class Restarts(lr.CosineAnnealingWarmRestarts):
+    """It is none of PyTorch's, so it might hide settings."""
+
+
+def check_two_changes(monkeypatch, make, advance) -> None:
+    """`on_step` calls `advance` with the step and the schedulers that `make` gives."""
+
+    def train(rate: float, steps: int, *, is_plain: bool = False) -> SimpleNamespace:
+        model, seen = torch.nn.ParameterList([torch.zeros(1)]), {}
+        schedulers = make(optimizer := torch.optim.SGD(model.parameters(), rate))
+
+        def on_step(commit) -> None:
+            seen[commit.step] = optimizer.param_groups[0]["lr"]
+            advance(commit.step, *schedulers)
+
+        if is_plain:
+            for step in range(1, steps + 1):
+                on_step(SimpleNamespace(step=step))
+            return SimpleNamespace(seen=seen)
+        state = {f"scheduler {index}": it for index, it in enumerate(schedulers)}
+        run = spareline.Run(model, optimizer, state=state, schedulers=[], on_step=on_step)
+        for _ in run.batches(lambda _: torch.randn(1), steps=steps):
+            model[0].sum().backward()
+            run.step()
+        return SimpleNamespace(run=run, seen=seen)
+
+    ours, earlier = train(0.5, 7), []
+    history = "spareline.training.settings.SettingsHistory"
+    monkeypatch.setattr(history, lambda own, _=(): SettingsHistory(own, earlier))
+    for rate, after in (0.2, 7), (0.1, 10):
+        earlier.append((after, ours.run._trainer.settings.own.encode()))
+        ours, plain = train(rate, after + 3), train(rate, after + 3, is_plain=True)
+        for step in range(after + 1, after + 4):
+            assert ours.seen[step] == pytest.approx(plain.seen[step])
+
+
+@pytest.mark.parametrize("first", [Rising, lambda it: lr.LambdaLR(it, lambda n: (n + 1) / 5)])
+@pytest.mark.parametrize(
+    ("second", "metric"),
+    [
+        (lambda it: lr.CosineAnnealingLR(it, 12), []),
+        (lambda it: lr.LambdaLR(it, lambda n: 0.9**n), []),
+        (lambda it: lr.ReduceLROnPlateau(it, patience=1), [1.0]),
+    ],
+    ids=["cosine", "function", "plateau"],
+)
+def test_schedulers_that_the_script_steps_in_turn(monkeypatch, first, second, metric: list):
+    def advance(step: int, warmup, main) -> None:
+        warmup.step() if step <= 4 else main.step(*metric)
+
+    check_two_changes(monkeypatch, lambda it: [first(it), second(it)], advance)
+
+
+@pytest.mark.parametrize("kind", [lr.CosineAnnealingWarmRestarts, Restarts])
+def test_a_scheduler_that_is_given_fractions_of_epochs(monkeypatch, kind):
+    check_two_changes(monkeypatch, lambda it: [kind(it, 1)], lambda step, it: it.step(step / 4))
 
 
 def rising_faster(optimizer, k: int) -> SavedWarmup:

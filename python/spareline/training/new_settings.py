@@ -6,8 +6,9 @@ multiplied by their ratio instead, which keeps the cuts of a `ReduceLROnPlateau`
 """
 
 import math
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from itertools import permutations
 from numbers import Real
 from typing import Any, NamedTuple
 
@@ -38,6 +39,8 @@ class _Walk(NamedTuple):
     scheduler: Any
     steps: int
     step: Callable[[int], object]
+    #: Whether it had all its steps before the next one had any.
+    is_over: bool = False
 
 
 class _Replay(NamedTuple):
@@ -46,6 +49,8 @@ class _Replay(NamedTuple):
     groups: list[dict[str, Any]]
     #: For each group, whether the last step has set its rate regardless of the one before.
     are_set_outright: list[bool]
+    #: The `_given_rates` of the schedulers that it has stepped, by their positions in that list.
+    given: dict[int, dict[int, float]]
 
 
 class NewSettings:
@@ -75,7 +80,8 @@ class NewSettings:
         # A pass may be thrown away, and such effects could not be taken back.
         may_replay = not (is_lent and schedules.have_effects)
         walks = self._walks(old, list(now), updates) if may_replay else []
-        before, is_known = self._replay(old, list(now), walks), schedules.are_known
+        walks, before = self._closest_replay(old, list(now), walks)
+        is_known = schedules.are_known
         others = [
             {k: v for k, v in it.initial.items() if k not in before.values} for it in (old, new)
         ]
@@ -91,8 +97,9 @@ class NewSettings:
         # A scheduler of the script's own may have settings that its `state_dict` does not show.
         may_hide = not all(type(it.scheduler).__module__.startswith("torch.") for it in walks)
         # Or it may follow the loss, and then a replay does not end where the run is.
+        notes = {*rates, *(it for each in given for it in each.values())}
         is_repeatable = all(
-            _without(node, rates) == _without(before.values[path], _rates(before.groups))
+            _is_same(node, before.values[path], notes)
             for content in now.values()
             for path, node in content.values.items()
         )
@@ -102,14 +109,20 @@ class NewSettings:
             if rate is None or was is None or wanted is None:
                 continue
             has_new_rate = first_old[index] != first_new[index]
-            is_outright = after.are_set_outright[index]
+            last = [given[it][id(group)] for it in before.given if id(group) in given[it]]
+            # Of several schedulers, the one that sets the rate outright may have ended long ago.
+            is_outright = after.are_set_outright[index] and len(last) < 2
             is_hidden = not is_known or (may_hide and has_new_rate and was == wanted)
             if was == wanted and not (has_changed or has_new_rate or is_repeatable):
                 was = wanted = rate
             elif not is_edited:
                 was = rate
             elif is_outright:
-                was = given.get(id(group), rate if is_hidden else was)
+                # Where the replay may not have had the old settings, the scheduler knows better.
+                if is_hidden or schedules.seekable:
+                    was = last[0] if last else rate
+                elif may_hide and is_repeatable and last:
+                    was = last[0]
             elif (was, wanted) == (first_old[index], first_new[index]) and was != rate:
                 # No scheduler was replayed. One that warms up has noted the peak.
                 was = float(before.groups[index].get("initial_lr", was))
@@ -130,8 +143,11 @@ class NewSettings:
                     f"let Spareline step the scheduler; or {_UNDO_IT}",
                     halts_run=True,
                 )
-        for scheduler in schedules.outermost() if _rates(self._groups()) != rates else ():
-            torch_compat.note_last_rates(scheduler)
+        if _rates(self._groups()) != rates:
+            replaced = set(zip(map(id, self._groups()), rates, strict=True))
+            for scheduler, own in zip(schedules.outermost(), given, strict=False):
+                if own.items() <= replaced:
+                    torch_compat.note_last_rates(scheduler)
 
     def _walks(self, old: Settings, names: Sequence[str], updates: int) -> list[_Walk]:
         """Those that are stepped least often come first."""
@@ -148,21 +164,38 @@ class NewSettings:
         walks = [_Walk(it, count, step) for count, (it, step) in zip(counts, every, strict=True)]
         return [_shortened(it) for it in sorted(walks, key=lambda it: it.steps) if it.steps > 0]
 
-    def _replay(self, settings: Settings, names: Sequence[str], walks: Sequence[_Walk]) -> _Replay:
-        extras, ticks = self._state.extras, max((it.steps for it in walks), default=1)
+    def _closest_replay(
+        self, old: Settings, names: Sequence[str], walks: list[_Walk]
+    ) -> tuple[list[_Walk], _Replay]:
+        """Only the rates that a script's schedulers have left show in which order it steps them."""
+        rates, given = _rates(self._groups()), self._given_rates()
+        tried = []
+        for order in _orders(walks):
+            replay = self._replay(old, names, order)
+            pairs = list(zip(rates, _rates(replay.groups), strict=True))
+            pairs += [(given[i].get(k), v) for i, it in replay.given.items() for k, v in it.items()]
+            misses = sum(not math.isclose(real or 0, ours or 0) for real, ours in pairs)
+            tried.append((misses, order, replay))
+            if not misses:
+                break
+        return min(tried, key=lambda it: it[0])[1:]
+
+    def _replay(self, settings: Settings, names: Sequence[str], walks: list[_Walk]) -> _Replay:
+        together = [it for it in walks if not it.is_over]
+        extras, ticks = self._state.extras, max((it.steps for it in together), default=1)
         weights = digest.of_tensors(self._state.parameters)
 
         def tick(number: int) -> None:
-            for scheduler, steps, step in walks:
-                try:
-                    if (due := number * steps // ticks) > (number - 1) * steps // ticks:
-                        step(due)
-                except Exception as error:
-                    cause = f"{type(scheduler).__name__} cannot be stepped up to this update"
-                    Check.SCHEDULE.refuse(f"{cause}: {error!r}", _UNDO_IT, halts_run=True)
+            for walk in together:
+                if (due := number * walk.steps // ticks) > (number - 1) * walk.steps // ticks:
+                    _step(walk, due)
 
         with self._undone():
             self._reset(settings, names)
+            first_counts = dict(enumerate(map(_count, self._state.schedules.outermost())))
+            for walk in (it for it in walks if it.is_over):
+                for number in range(1, walk.steps + 1):
+                    _step(walk, number)
             for number in range(1, ticks):
                 tick(number)
             with self._undone():
@@ -172,6 +205,8 @@ class NewSettings:
                 tick(ticks)
                 from_another = _rates(self._groups())
             tick(ticks)
+            counts = enumerate(map(_count, self._state.schedules.outermost()))
+            given = {i: self._given_rates()[i] for i, it in counts if it != first_counts.get(i)}
             values = {k: v for it in extras.read(names).values() for k, v in it.values.items()}
             groups = []
             for name, optimizer in zip(extras.param_groups, self._optimizers, strict=True):
@@ -187,7 +222,7 @@ class NewSettings:
                 halts_run=True,
             )
         pairs = zip(from_another, _rates(groups), strict=True)
-        return _Replay(values, groups, [first == second for first, second in pairs])
+        return _Replay(values, groups, [first == second for first, second in pairs], given)
 
     def _reset(self, settings: Settings, names: Sequence[str]) -> None:
         for name in names:
@@ -212,14 +247,14 @@ class NewSettings:
                 for key in group.keys() - items.keys():
                     del group[key]
 
-    def _given_rates(self) -> dict[int, float]:
-        """The rate that a scheduler says it has last given, by the identity of the group."""
-        schedules = self._state.schedules
-        given = {id(it): float(it["lr"]) for it in self._groups() if schedules.seekable}
-        for each in schedules.outermost():
+    def _given_rates(self) -> list[dict[int, float]]:
+        """The rates that each scheduler says it has last given, by the identity of the group."""
+        given: list[dict[int, float]] = []
+        for each in self._state.schedules.outermost():
+            given.append({})
             with unless_unreadable:
                 rates = map(float, each.get_last_lr())
-                given.update(zip(map(id, each.optimizer.param_groups), rates, strict=False))
+                given[-1].update(zip(map(id, each.optimizer.param_groups), rates, strict=False))
         return given
 
     def _groups(self) -> list[dict[str, Any]]:
@@ -238,9 +273,25 @@ def _count(scheduler: Any) -> int:
     return next((int(it) for it in counts if isinstance(it, int | float)), 0)
 
 
+def _step(walk: _Walk, number: int) -> None:
+    try:
+        walk.step(number)
+    except Exception as error:
+        cause = f"{type(walk.scheduler).__name__} cannot be stepped up to this update"
+        Check.SCHEDULE.refuse(f"{cause}: {error!r}", _UNDO_IT, halts_run=True)
+
+
+def _orders(walks: list[_Walk]) -> Iterator[list[_Walk]]:
+    """Side by side, and then in turn: up to three in any order, and more by their lengths."""
+    yield walks
+    if len(walks) > 1:
+        for *earlier, last in permutations(walks) if len(walks) <= 3 else (walks, walks[::-1]):
+            yield [*(it._replace(is_over=True) for it in earlier), last]
+
+
 def _shortened(walk: _Walk) -> _Walk:
     """A schedule that is a function of its count takes all its steps at once."""
-    scheduler, steps, _ = walk
+    scheduler, steps = walk.scheduler, walk.steps
 
     def jump(_: int) -> None:
         scheduler.last_epoch += steps - 1
@@ -278,10 +329,10 @@ def _factors(old: Any, new: Any) -> Iterator[float]:
         yield new / old
 
 
-def _without(node: Any, rates: Sequence[float | None]) -> Any:
-    """A scheduler's state, less its notes of the rates."""
-    if isinstance(node, dict):
-        return {k: _without(v, rates) for k, v in node.items()}
-    if isinstance(node, list):
-        return [_without(each, rates) for each in node]
-    return None if isinstance(node, float) and node in rates else node
+def _is_same(node: Any, replayed: Any, rates: Collection[float | None]) -> bool:
+    """Compares a scheduler's state, less its notes of the rates."""
+    if isinstance(node, dict) and isinstance(replayed, dict) and node.keys() == replayed.keys():
+        return all(_is_same(node[key], replayed[key], rates) for key in node)
+    if isinstance(node, list) and isinstance(replayed, list) and len(node) == len(replayed):
+        return all(_is_same(*pair, rates) for pair in zip(node, replayed, strict=True))
+    return bool(node == replayed) or (isinstance(node, float) and node in rates)
