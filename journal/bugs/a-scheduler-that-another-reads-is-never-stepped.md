@@ -10,6 +10,6 @@ Ids: 9c8-step-3. Found by the independent test of the PyTorch loop.
 
 **Tests.** `test_stepped_once.py`.
 
-**Cost.** A script that lists both a wrapper and the scheduler inside it must drop the latter. One whose wrapper hands over only after a warm-up, with both in `state`, must list the wrapper.
+**Cost.** A script that lists both a wrapper and the scheduler inside it must drop the latter.
 
 **Not taken.** Stepping each inner one that has not changed would advance the second half of a sequence during the first.

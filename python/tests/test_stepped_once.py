@@ -27,6 +27,18 @@ class Own:
         self.count.copy_(saved["count"])
 
 
+class Warmup(Own):
+    def step(self) -> None:
+        self.count += 1
+        if self.count > 2:
+            self.other.step()
+
+
+class TableScheduler(Own):
+    def state_dict(self) -> dict:
+        return super().state_dict() | {"rates": torch.ones(9)}
+
+
 class TestSchedulers:
     @pytest.fixture(autouse=True)
     def parts(self, monkeypatch, tmp_path):
@@ -65,6 +77,20 @@ class TestSchedulers:
         own = Own(self.first, size=size)
         with pytest.raises(spareline.BadInputError, match=cause):
             self.train(own, on_step=lambda _: own.step())
+
+    def test_a_warm_up_hands_over_to_one_that_is_not_listed(self):
+        self.train(warmup := Warmup(self.first, self.rates))
+        assert (warmup.count, self.rates.last_epoch) == (3, 1)
+        assert self.first.param_groups[0]["lr"] == 0.5
+
+    def test_a_hand_over_to_a_listed_one_is_refused_at_the_start(self):
+        with pytest.raises(spareline.BadInputError, match="which Spareline also steps"):
+            self.train(Warmup(self.first, self.rates), is_listed=True)
+        assert not self.commits
+
+    def test_a_table_of_rates_is_no_average(self):
+        self.train(table := TableScheduler(self.first), on_step=lambda _: None)
+        assert table.count == 3
 
     def test_a_second_optimizers_is_not_left_out(self):
         ExponentialLR(self.optimizers[1], 0.5)

@@ -1,8 +1,10 @@
 """Finds the learning-rate schedulers among the user's state, and steps them at each commit."""
 
+import dis
 import inspect
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from itertools import pairwise
 from typing import Any
 
 from torch.optim import Optimizer
@@ -12,11 +14,14 @@ from spareline import torch_compat, tree
 from spareline.errors import refusal
 from spareline.state import digest
 from spareline.state.optimizers import tensors_in, with_wrapped
+from spareline.state.schedules import leaving_no_trace
 from spareline.state.shard import Content
 from spareline.tensors import storage_address
 
 # Deep enough for a wrapper around a list of schedulers, each of which has an optimizer.
 _SEARCH_DEPTH = 4
+# A wrapper is tried for this many updates, to see if it hands over to another scheduler.
+_LONGEST_WARM_UP = 2**16
 _LIST_THEM = (
     "list all that Spareline must step after each update in Run(schedulers=[...]), which may be "
     "empty, and leave out those that the script or another scheduler steps"
@@ -52,7 +57,8 @@ class Schedulers:
             # One that needs an argument, as an EMA's does, is plainly the script's to step.
             for name in (k for k, v in steppable.items() if not _needs_argument(v)):
                 # An EMA may know the optimizer too, and `on_step` may step it.
-                if name not in self.names or (has_on_step and _may_be_average(state[name])):
+                may_be_average = has_on_step and _may_be_average(name, state[name], optimizers)
+                if name not in self.names or may_be_average:
                     raise refusal(
                         f"state[{name!r}] has a step() method, but may or may not be a scheduler",
                         _LIST_THEM,
@@ -84,27 +90,49 @@ class Schedulers:
 
     def step(self, step: int) -> None:
         for name, function in self.steps.items():
-            listed = {k: v for k, v in self._held[name].items() if k in self.stepped}
-            before = self._read(listed)
-            function(step)
-            for other, now in self._read(listed).items():
-                if now != before[other]:
-                    raise refusal(
-                        f"state[{name!r}] steps state[{other!r}], which Spareline also steps",
-                        _LIST_THEM,
-                    )
+            with self._stepping_no_other(name):
+                function(step)
+
+    @contextmanager
+    def _stepping_no_other(self, name: str) -> Iterator[None]:
+        listed = {k: v for k, v in self._held[name].items() if k in self.stepped}
+        before = self._read(listed)
+        yield
+        for other, now in self._read(listed).items():
+            if now != before[other]:
+                raise refusal(
+                    f"state[{name!r}] steps state[{other!r}], which Spareline also steps",
+                    _LIST_THEM,
+                )
 
     def try_nested(self) -> None:
         """Steps schedulers that refer to each other, for the warm-up. The caller must undo that."""
         if any(self._held.values()):
             before = self._read(self._left)
             self.step(1)
+            for name, each in self.stepped.items():
+                if self._held[name] and _mentions_other_step(each):
+                    with self._stepping_no_other(name):
+                        self._try_hand_over(name, before)
             for name, now in self._read(self._left).items():
                 if now == before[name]:
                     raise refusal(
                         f"another scheduler refers to state[{name!r}], but may or may not step it",
                         _LIST_THEM,
                     )
+
+    def _try_hand_over(self, name: str, first: Mapping[str, str]) -> None:
+        """Steps a wrapper until it has stepped all that it holds, or its schedule ends."""
+        held, attributes = self._held[name], vars(self.stepped[name])
+        before, saved = {**self._read(held), **first}, dict(attributes)
+        with leaving_no_trace(), suppress(Exception):
+            for step in range(2, _LONGEST_WARM_UP + 1):
+                if step.bit_count() == 1 and self._read(held).items().isdisjoint(before.items()):
+                    break
+                self.steps[name](step)
+        # Its `state_dict` may lack the note that it has handed over.
+        attributes.clear()
+        attributes.update(saved)
 
     def of_script(self, names: Sequence[str]) -> list[LRScheduler]:
         """The `LRScheduler`s in these entries that the script steps, if that takes no argument."""
@@ -152,8 +180,33 @@ def _content(scheduler: Any) -> Content:
     return content
 
 
-def _may_be_average(entry: object) -> bool:
-    return not isinstance(entry, LRScheduler) and _content(entry).is_large
+def _may_be_average(name: str, entry: object, optimizers: Sequence[Optimizer]) -> bool:
+    """What is called a scheduler may have a table of rates, but nothing shaped like a weight."""
+    if isinstance(entry, LRScheduler) or not (content := _content(entry)).is_large:
+        return False
+    groups = (group for each in optimizers for group in each.param_groups)
+    shapes = {it.shape for group in groups for it in group["params"] if it.numel() > 1}
+    has_weights = any(it.shape in shapes for it in content.tensors.values())
+    return has_weights or not _is_called_scheduler(name, entry)
+
+
+def _is_called_scheduler(name: str, value: object) -> bool:
+    return "schedul" in f"{name} {type(value).__name__}".lower()
+
+
+def _mentions_other_step(scheduler: object) -> bool:
+    """Whether a method of it takes the `step` of anything but `self` and `super()`."""
+    members = (it for kind in type(scheduler).__mro__ for it in vars(kind).values())
+    methods = map(inspect.unwrap, filter(inspect.isfunction, members))
+    return any(
+        load.opname in ("LOAD_ATTR", "LOAD_METHOD")
+        and load.argval in ("step", "step_update")
+        and owner.argval != "self"
+        and not owner.opname.startswith("CALL")
+        for method in methods
+        if not str(method.__module__).startswith("torch.")
+        for owner, load in pairwise(dis.get_instructions(method))
+    )
 
 
 def _may_be_same(optimizer: Optimizer, other: object) -> bool:
@@ -176,7 +229,7 @@ def _check_has_no_scheduler(optimizer: Optimizer, *, has_on_step: bool) -> None:
 
 
 def _is_scheduler(name: str, value: object, optimizers: Sequence[Optimizer]) -> bool:
-    if isinstance(value, LRScheduler) or "schedul" in f"{name} {type(value).__name__}".lower():
+    if isinstance(value, LRScheduler) or _is_called_scheduler(name, value):
         return True
     targets = (it for each in optimizers for it in (each, each.param_groups, *each.param_groups))
     return any(_refers_to(value, target) for target in targets)
