@@ -11,11 +11,15 @@ use spareline_protocol::{
 use spareline_sim::{Disk, Fault, Flaw, Shape, World};
 
 fn start(mode: GlobalBatch, groups: u32) -> World {
+    at_step(shape(mode, groups), 0, 6)
+}
+
+fn shape(mode: GlobalBatch, groups: u32) -> Shape {
     let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(groups, 2) };
     (shape.has_collectives, shape.own_exchange) = (true, true);
     (shape.spec.global_batch, shape.spec.relays) = (mode, Some(true));
     shape.spec.checks.sample_share = 0.0;
-    at_step(shape, 0, 6)
+    shape
 }
 
 fn kill(world: &mut World, slot: &str) {
@@ -101,13 +105,28 @@ fn a_host_that_hangs_again_beside_a_lone_group_costs_under_30_s() {
 #[test]
 fn a_batch_that_never_ends_is_skipped_before_it_has_taken_every_group() {
     for mode in [Constant, Balanced] {
-        let mut world = start(mode, 8);
+        let mut shape = shape(mode, 8);
+        // Shorter tries cannot tell it from a long batch. Two machines each give it this much.
+        shape.spec.timeouts.load_batch = Duration::from_secs(20);
+        let mut world = at_step(shape, 0, 6);
         world.lengthen(GroupId(1), 1, FOR_GOOD);
-        // Shorter tries cannot tell it from a long batch. Two machines each give it `load_batch_s`.
-        assert!(commits(&mut world, 3, 120.0 + 2.0 * 300.0), "{mode:?}");
+        assert!(commits(&mut world, 3, 120.0), "{mode:?}");
         let run_state = world.run_state().unwrap();
         assert_eq!(run_state.steps().skipped().len(), 1);
         assert!(run_state.participants().len() >= 5);
+    }
+}
+
+#[test]
+fn two_groups_train_a_long_batch_whose_pass_cannot_be_called_off() {
+    for mode in [Constant, Balanced] {
+        let mut shape =
+            Shape { has_collectives: false, spares_per_domain: 0, ..Shape::plain(2, 1) };
+        (shape.spec.global_batch, shape.spec.min_groups) = (mode, 1);
+        let mut world = at_step(shape, 0, 10);
+        world.lengthen(GroupId(1), 1, Duration::from_secs(25));
+        assert!(commits(&mut world, 3, 120.0), "{mode:?}");
+        assert!(world.run_state().unwrap().steps().skipped().is_empty(), "{mode:?}");
     }
 }
 

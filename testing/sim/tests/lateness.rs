@@ -251,7 +251,16 @@ fn a_batch_that_overruns_late_max_is_trained_on_unless_it_hangs() {
             let mut world = at_step(shape, 0, 10);
             world.lengthen(G1, 1, secs(extra));
             let row = format!("{has_collectives}, {spares}, {pass} s and {extra} s");
-            assert_eq!(world.run_until(secs(3000), |it| batches(it, G1) > 20), Ok(true), "{row}");
+            // No step waits for more than one try, which ends with the batch or at `load_batch_s`.
+            let gap = secs((pass + extra).min(300) + 2);
+            let (mut waited, mut in_all) = (Duration::ZERO, Duration::ZERO);
+            while batches(&world, G1) <= 20 {
+                let (step, tick) = (world.committed(), Duration::from_millis(50));
+                assert_eq!(world.run_for(tick), Ok(()));
+                waited = if world.committed() == step { waited + tick } else { Duration::ZERO };
+                in_all += tick;
+                assert!(waited < gap && in_all < secs(3000), "{row}: {waited:?} of {in_all:?}");
+            }
             let run_state = world.run_state().unwrap();
             assert_eq!(run_state.steps().skipped().len(), skips, "{row}");
             assert_eq!((run_state.participants().len(), failures(&world)), (4, 0), "{row}");
