@@ -27,3 +27,11 @@ The planner's run that restarts from asynchronous saves keeps 92.3%, so the defa
 
 **Not built.** The lane's two copies share the machines' disks. Holding the second back until the commit would leave a wait of 117 ms in the same model. But one slow or full disk would then hold up every step,
 and the last step would nearly always be on one disk only.
+
+**A test that the new default broke.** `slow_groups_do_not_use_up_the_slack_that_a_fault_needs` demands more than the quorum's six batches in every step. It failed with the new `"auto"`, and was at first weakened to count participants.
+Its demand was never a rule of the product. With `"trailing"`, the former default, it holds on seed 0 but fails on two of the seeds 0 to 8, which are 1 and 5.
+In both, the two slow groups' replacements are on trial in the same step, so six groups give batches while eight take part.
+
+The test has its former assertions and seed again, in the mode that it was written for. Two tests cover the default.
+`evictions_of_slow_groups_leave_more_participants_than_the_quorum` counts participants. `a_group_on_trial_is_slack_that_a_fault_can_use` waits for a step with only six batches,
+kills one of those six groups at four different moments, and demands that the run never pauses and never commits fewer than six.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
+use spareline_protocol::StoredSumsMode;
 use spareline_sim::{Disk, Fault, Node, Shape, World};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -13,7 +14,10 @@ const MINUTE: Duration = Duration::from_secs(60);
 fn unequal(groups: u32, min_groups: u32, slow: u32) -> World {
     let mut shape = Shape::plain(groups, 1);
     shape.spec.min_groups = min_groups;
-    let mut world = at_step(shape, 0, 12);
+    slow_down(at_step(shape, 0, 12), groups, slow)
+}
+
+fn slow_down(mut world: World, groups: u32, slow: u32) -> World {
     let fast: Vec<_> = (slow..groups).map(|group| holder(&world, &format!("g{group}r0"))).collect();
     for node in world.host_nodes().filter(|node| !fast.contains(node)) {
         world.inflict(Fault::Slow(node, 3), FOR_GOOD);
@@ -69,6 +73,33 @@ fn evictions_die_out_when_no_spare_is_faster() {
 
 #[test]
 fn slow_groups_do_not_use_up_the_slack_that_a_fault_needs() {
+    let mut shape = Shape::plain(8, 1);
+    (shape.spec.min_groups, shape.spec.stored_sums) = (6, StoredSumsMode::Trailing);
+    let mut world = slow_down(at_step(shape, 0, 12), 8, 2);
+    watch(&mut world, MINUTE * 5);
+    assert!(watch(&mut world, MINUTE * 5).fewest_groups > 6);
+    let node = holder(&world, "g7r0");
+    kill(&mut world, node);
+    assert!(watch(&mut world, MINUTE).fewest_groups >= 6);
+}
+
+#[test]
+fn a_group_on_trial_is_slack_that_a_fault_can_use() {
+    for delay_ms in [0, 500, 1500, 2500] {
+        let mut world = unequal(8, 6, 2);
+        watch(&mut world, MINUTE * 5);
+        let has_bare_quorum = |it: &World| it.run_state().unwrap().contributors().len() == 6;
+        assert_eq!(world.run_until(MINUTE * 30, has_bare_quorum), Ok(true));
+        watch(&mut world, Duration::from_millis(delay_ms));
+        let node = holder(&world, "g7r0");
+        kill(&mut world, node);
+        let after = watch(&mut world, MINUTE);
+        assert!(after.fewest_groups >= 6 && after.batches >= 6 * 15, "{after:?}");
+    }
+}
+
+#[test]
+fn evictions_of_slow_groups_leave_more_participants_than_the_quorum() {
     let mut world = unequal(8, 6, 2);
     watch(&mut world, MINUTE * 5);
     let calm = watch(&mut world, MINUTE * 5);
