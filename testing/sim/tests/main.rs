@@ -9,6 +9,7 @@ mod culprits;
 mod dead_paths;
 mod drains;
 mod durable_commits;
+mod first_copies;
 mod global_batch;
 mod hangs;
 mod last_step;

@@ -370,7 +370,7 @@ impl Host {
                 self.stored_sums.on_stripe(view, peer, file, sizes, out);
             }
             PeerMessage::KeepBlock { file, block } => {
-                self.stored_sums.keeper.on_block(file, block, payload, out)
+                self.stored_sums.keeper.on_block(now, file, block, payload, out)
             }
             PeerMessage::DoneKeeping(file) => self.stored_sums.sender.on_answer(file),
             PeerMessage::Lagging(is_lagging) => self.backpressure.on_signal(now, from, is_lagging),

@@ -8,10 +8,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
-    Digest, FailedDisks, Generation, HostId, Now, Slot, Step, SumFile, SumReport,
+    Digest, FailedDisks, Generation, HostId, Now, Slot, Step, SumFile, SumReport, Timeouts,
 };
 
-use super::sum_writes::SumWrites;
+use super::{
+    first_copies::{FirstCopies, is_first_copy},
+    sum_writes::SumWrites,
+};
 use crate::{leader::View, run_state::Entry};
 
 const RETRY_GAP_MIN: Duration = Duration::from_secs(1);
@@ -38,6 +41,9 @@ struct Unstored {
     /// The latest such round, and when it is redone.
     generation: Generation,
     retry_at: Now,
+    /// When that round had every vote, and how long it waits for a keeper that makes no progress.
+    voted_at: Now,
+    patience: Duration,
 }
 
 /// A disk that has refused its latest file, or is late with it.
@@ -53,11 +59,15 @@ pub(crate) struct DiskFailures {
     failing: BTreeMap<HostId, Failure>,
     unstored: Option<Unstored>,
     next_move_at: Now,
+    pub(super) first_copies: FirstCopies,
 }
 
 impl DiskFailures {
-    pub fn on_report(&mut self, now: Now, host: HostId, report: &SumReport) {
+    pub fn on_report(&mut self, view: View, host: HostId, report: &SumReport) {
+        let now = view.now;
+        self.first_copies.on_report(view, host, report);
         match *report {
+            SumReport::Writing(file) if is_first_copy(view, host, file) => {}
             SumReport::NotWritten(step, _) | SumReport::Writing(SumFile { step, .. }) => {
                 let since = self.failing.get(&host).map_or(now, |it| it.since);
                 let is_refusal = matches!(report, SumReport::NotWritten(..));
@@ -79,7 +89,10 @@ impl DiskFailures {
     /// Whether the round in flight waits for its retry, or for a disk to make that needless.
     pub fn delays_commit(&self, view: View, writes: &SumWrites) -> bool {
         let round = (view.run_state.position().next(), view.run_state.generation());
-        self.unstored.is_some_and(|it| (it.step, it.generation) == round && view.now < it.retry_at)
+        let is_early = |it: Unstored| {
+            view.now < it.retry_at || self.first_copies.is_awaited(view, it.voted_at, it.patience)
+        };
+        self.unstored.is_some_and(|it| (it.step, it.generation) == round && is_early(it))
             && !writes.is_stored(view.run_state)
     }
 
@@ -131,7 +144,13 @@ impl DiskFailures {
         if is_repeatable || writes.has_conflict(run_state) && run_state.stored_sums().lacks_disk() {
             return SumVerdict::Commit;
         }
-        if earlier.is_some_and(|it| it.generation == generation) {
+        if let Some(earlier) = earlier.filter(|it| it.generation == generation) {
+            // These keepers hang, or are so slow that they need longer next time.
+            for (host, _) in self.first_copies.owing(view) {
+                self.failing.entry(host).or_insert(Failure { step, is_refusal: false, since: now });
+                let patience = (earlier.patience * 2).min(RETRY_GAP_MAX_WHILE_WRITING);
+                self.unstored = Some(Unstored { patience, ..earlier });
+            }
             return redo(failed, Some(digests.to_vec()));
         }
         let since = earlier.map_or(now, |it| it.since);
@@ -140,7 +159,9 @@ impl DiskFailures {
             false => RETRY_GAP_MAX,
         };
         let retry_at = now + now.saturating_sub(since).clamp(RETRY_GAP_MIN, gap_max);
-        self.unstored = Some(Unstored { step, since, generation, retry_at });
+        let patience = earlier.map_or(Timeouts::FIRST_COPY_WAIT, |it| it.patience);
+        self.unstored =
+            Some(Unstored { step, since, generation, retry_at, voted_at: now, patience });
         SumVerdict::Wait
     }
 

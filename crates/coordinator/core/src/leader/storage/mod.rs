@@ -4,6 +4,7 @@
 mod by_host;
 mod durability;
 mod failed_disks;
+mod first_copies;
 mod host_lookup;
 mod stored_sums;
 mod stripes;
@@ -59,8 +60,12 @@ impl Storage {
 
     pub fn on_sums(&mut self, view: View, host: HostId, report: SumReport) {
         self.sum_holders.on_report(view, host, &report);
-        self.disk_failures.on_report(view.now, host, &report);
-        self.sums.on_report(view, host, report);
+        self.disk_failures.on_report(view, host, &report);
+        // Only a step that cannot do without its sum waits for a keeper.
+        if !matches!(report, SumReport::Writing(it) if first_copies::is_first_copy(view, host, it))
+        {
+            self.sums.on_report(view, host, report);
+        }
     }
 
     /// Whether the round in flight waits for a disk, although every participant has voted.

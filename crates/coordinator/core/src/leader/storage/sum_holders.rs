@@ -134,10 +134,11 @@ pub(crate) fn keepers(view: View, failures: &DiskFailures) -> BTreeMap<HostId, O
         able.sort_by_key(|&host| (place(host), host));
         able
     });
-    // A keeper whose disk hangs reports nothing, nor does one that has space again. So while no disk
-    // takes a sum, each retry goes to the next host.
-    let is_trying_all = run_state.stored_sums().lacks_disk();
-    let turn = if is_trying_all { run_state.generation().0 as usize } else { 0 };
+    // A keeper that is out of reach reports nothing, nor does one that has space again. So until a lane
+    // has found a disk, its retries go by turns to the next of the best hosts, and to the next of all.
+    let lacks_disk = run_state.stored_sums().lacks_disk();
+    let retry = if lacks_disk { run_state.generation().0 as usize } else { 0 };
+    let (turn, is_trying_all) = (retry / 2, retry % 2 == 1);
     let (mut keepers, mut best_by_domain) = (BTreeMap::new(), BTreeMap::new());
     for rank in run_state.spec().ranks() {
         let lane = participants.iter().filter_map(|group| assignments.holder(Slot { group, rank }));
@@ -166,6 +167,9 @@ pub(crate) fn keepers(view: View, failures: &DiskFailures) -> BTreeMap<HostId, O
         let has_fit =
             |hosts: &&Vec<_>| [hosts.first(), hosts.last()].into_iter().flatten().any(fits);
         let pool = [best, &*able].into_iter().find(has_fit);
+        let is_outside = |&it: &_| rank_of(it) != Some(rank) || !view.participates(it);
+        let proven = failures.first_copies.proven_keeper(view, rank);
+        let proven = proven.filter(|it| lacks_disk && able.contains(it) && is_outside(it));
         // Going half way round spreads the copies evenly.
         let keeper = |host| {
             let at = able.partition_point(|&it| (place(it), it) < (place(host), host));
@@ -173,10 +177,9 @@ pub(crate) fn keepers(view: View, failures: &DiskFailures) -> BTreeMap<HostId, O
             let mut in_turn =
                 (0..pool.len()).map(|nth| pool[(start + nth) % pool.len()]).filter(fits);
             let of_other_rank = in_turn.clone().find(|&it| rank_of(it) != Some(rank));
-            let is_outside = |&it: &_| rank_of(it) != Some(rank) || !view.participates(it);
-            of_other_rank.filter(|_| !is_trying_all).or_else(|| in_turn.find(is_outside))
+            of_other_rank.filter(|_| !lacks_disk).or_else(|| in_turn.find(is_outside))
         };
-        keepers.extend(lane.map(|host| (host, keeper(host))));
+        keepers.extend(lane.map(|host| (host, proven.or_else(|| keeper(host)))));
     }
     keepers
 }
