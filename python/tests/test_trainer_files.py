@@ -215,3 +215,12 @@ def test_the_checkpoints_and_their_records_survive_a_power_cut(tmp_path):
     disk.cut_power()
     assert disk.path / "out/checkpoint-2/model.safetensors" in files
     assert {it: it.read_bytes() for it in files} == written
+
+
+def test_a_trainer_built_after_training_saves(stub, monkeypatch, tmp_path):
+    monkeypatch.setenv("SPARELINE_COORDINATORS", "127.0.0.1:1")
+    monkeypatch.setenv("SPARELINE_SLOT", "g0r0")
+    monkeypatch.setattr("spareline.integrations.start._verdicts", {}, raising=False)
+    huggingface_script.build(huggingface, tmp_path, max_steps=2).train()
+    huggingface_script.build(huggingface, tmp_path).save_model(tmp_path / "final")
+    assert (tmp_path / "final/model.safetensors").exists()

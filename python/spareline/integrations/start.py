@@ -26,6 +26,8 @@ _STATUS_WAIT_S = 120
 _HEAD_START_S = 30
 
 _log = logging.getLogger(__name__)
+#: Whether this process is the main one, by the coordinators of the run that it has trained in.
+_verdicts: dict[str | None, bool] = {}
 
 
 class Start:
@@ -34,17 +36,22 @@ class Start:
         self.folder: Path | None = None
         self._run_id: str | None = None
         self._is_candidate, self._has_lost = True, False
-        self._ask()
+        self._coordinators, self._has_trained = setting("COORDINATORS"), False
+        if not self._follows_another():
+            self._ask()
 
     @property
     def is_main(self) -> bool:
         """Until `elect`, it is true wherever that could succeed. Outside a run it always is."""
+        if self._follows_another():
+            return _verdicts[self._coordinators]
         if self._is_candidate and self.folder is not None:
             self._is_candidate = not any(self.folder.glob("claim-*"))
         return self._is_candidate
 
     def elect(self, trainers_folder: str) -> None:
-        if self._run_id is None or self.folder is not None or "://" in trainers_folder:
+        is_decided = self.folder is not None or self._follows_another()
+        if self._run_id is None or is_decided or "://" in trainers_folder:
             return
         self.folder = Path(trainers_folder).absolute() / f"_spareline-{self._run_id}"
         if self.is_main and not self._had_joined and replica_group.current() is not None:
@@ -60,6 +67,15 @@ class Start:
         deadline = time.monotonic() + _HEAD_START_S
         while self._has_lost and time.monotonic() < deadline and _status().get("hosts") == []:
             time.sleep(2)
+
+    def pass_on(self, is_main: bool) -> None:
+        """The trainer that trains decides for all others in its process."""
+        self._has_trained = True
+        if self._coordinators is not None:
+            _verdicts[self._coordinators] = is_main
+
+    def _follows_another(self) -> bool:
+        return self._coordinators in _verdicts and not self._has_trained
 
     def _ask(self) -> None:
         self._had_joined = replica_group.current() is not None

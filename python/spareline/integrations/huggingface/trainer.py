@@ -177,7 +177,9 @@ class Trainer(transformers.Trainer):
         return type(self.callback_handler).on_step_begin(self.callback_handler, *arguments)
 
     def _set_main(self, is_main: bool) -> None:
+        assert self._start is not None
         self._is_main = is_main
+        self._start.pass_on(is_main)
         self._show_who_is_main()
 
     def _show_who_is_main(self) -> None:

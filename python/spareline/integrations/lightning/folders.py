@@ -35,6 +35,7 @@ class Folders:
             return
         note, own = start.folder / "versions", [it.version for it in self._loggers()]
         if start.is_main:
+            note.parent.mkdir(parents=True, exist_ok=True)
             note.write_text(json.dumps(own, default=str))
             return
         with suppress(FileNotFoundError, ValueError):

@@ -195,6 +195,7 @@ class _Strategy(Strategy):
         except BaseException as error:
             self._has_left = not self._loop.records.is_in_charge_after(error)
             self._is_main = self._group_rank() == 0 and not self._has_left
+            self._start.pass_on(self._is_main)
             raise
         fit.on_run_end()
 
@@ -219,6 +220,7 @@ class _Strategy(Strategy):
 
     def _set_main(self, is_main: bool) -> None:
         self._is_main = is_main
+        self._start.pass_on(is_main)
         self._show_rank(is_main)
 
     def _show_rank(self, is_main: bool) -> None:
