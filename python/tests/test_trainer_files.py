@@ -84,7 +84,7 @@ def test_a_new_process_saves_no_model_in_the_hooks_of_earlier_steps(stub, monkey
     assert not of_step_12.equal(huggingface_script.build_model().lm_head.weight)
     train()
     assert head_in(tmp_path / "latest").equal(of_step_12)
-    assert evaluated == [0, 5, 10, 15, 16]
+    assert evaluated == [0, 5, 10, 0, 15, 16]
 
 
 def test_a_process_that_has_left_the_run_saves_no_model(stub, monkeypatch, tmp_path):
@@ -224,3 +224,19 @@ def test_a_trainer_built_after_training_saves(stub, monkeypatch, tmp_path):
     huggingface_script.build(huggingface, tmp_path, max_steps=2).train()
     huggingface_script.build(huggingface, tmp_path).save_model(tmp_path / "final")
     assert (tmp_path / "final/model.safetensors").exists()
+
+
+def test_a_new_process_sees_the_first_evaluation_but_saves_nothing(stub, monkeypatch, tmp_path):
+    class Baseline(transformers.TrainerCallback):
+        def on_evaluate(self, args, state, control, metrics, model, **_):
+            if state.global_step == 0:
+                losses.append(metrics["eval_loss"])
+                model.save_pretrained(tmp_path / f"baseline-{len(losses)}")
+
+    losses: list[float] = []
+    options = {"max_steps": 4, "eval_on_start": True}
+    with stopping_after(monkeypatch, stub, 2):
+        huggingface_script.build(huggingface, tmp_path, [Baseline()], **options).train()
+    huggingface_script.build(huggingface, tmp_path, [Baseline()], **options).train()
+    assert losses == [losses[0]] * 2
+    assert [it.name for it in tmp_path.glob("baseline-*")] == ["baseline-1"]

@@ -1,7 +1,8 @@
 """The Hugging Face `Trainer`, with Spareline's loop in place of its own."""
 
 import logging
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, nullcontext
+from copy import copy
 from functools import partial, wraps
 from pathlib import Path
 from typing import Any
@@ -149,14 +150,20 @@ class Trainer(transformers.Trainer):
         self.control.should_training_stop = True
 
     def _call_event(self, hook: str, args: Any, state: Any, control: Any, **kwargs: Any) -> Any:
-        if self._loop is None:
-            self._show_who_is_main()
-            # The hooks of a sharded model may call collectives, which a new rank must repeat.
-            is_left_out = args.world_size == 1 and not self.state.is_world_process_zero
-            if is_left_out and hook in _MAIN_GROUP_HOOKS:
-                return control
+        """Before the loop all processes call the script's hooks: a pass may read what they set."""
         handler: Any = self.callback_handler
-        return type(handler).call_event(handler, hook, args, state, control, **kwargs)
+        with ExitStack() as muted:
+            if self._loop is None:
+                self._show_who_is_main()
+                # A sharded model may be saved with collectives, which a new rank must repeat.
+                is_muted = args.world_size == 1 and not self.state.is_world_process_zero
+                if is_muted and hook in _MAIN_GROUP_HOOKS:
+                    own = [it for it in handler.callbacks if not _is_reporter(it)]
+                    handler = copy(handler)
+                    handler.callbacks = own
+                    if hasattr(kind := type(self.model), "save_pretrained"):
+                        muted.enter_context(patch.object(kind, "save_pretrained"))
+            return type(handler).call_event(handler, hook, args, state, control, **kwargs)
 
     def _may_save(self) -> bool:
         if self._loop is None or self._loop.has_ended:
