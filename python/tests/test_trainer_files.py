@@ -240,3 +240,17 @@ def test_a_new_process_sees_the_first_evaluation_but_saves_nothing(stub, monkeyp
     huggingface_script.build(huggingface, tmp_path, [Baseline()], **options).train()
     assert losses == [losses[0]] * 2
     assert [it.name for it in tmp_path.glob("baseline-*")] == ["baseline-1"]
+
+
+def test_a_new_main_process_keeps_what_rank_zero_opens(stub, monkeypatch, tmp_path):
+    class Reporting(lightning_script.Classifier):
+        def on_train_start(self):
+            self.layers.register_forward_hook(lambda *_: None)
+            if self.trainer.is_global_zero:
+                self.report = tmp_path / "report"
+
+    with stopping_after(monkeypatch, stub, 5):
+        lightning_script.fit(lightning(tmp_path), Reporting())
+    lightning_script.fit(lightning(tmp_path), model := Reporting())
+    assert model.report == tmp_path / "report"
+    assert len(model.layers._forward_hooks) == 1

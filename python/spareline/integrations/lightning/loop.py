@@ -48,6 +48,7 @@ from spareline.integrations.lightning.averaging import Average
 from spareline.integrations.lightning.folders import Folders, is_in_folder, state_for
 from spareline.integrations.lightning.modes import Modes
 from spareline.integrations.lightning.position import Position
+from spareline.integrations.lightning.start_hooks import StartHooks
 from spareline.integrations.lightning.support import check_prepared
 from spareline.integrations.lightning.validation import SharedValidation
 from spareline.integrations.records import Records
@@ -67,7 +68,6 @@ _IN_A_PASS = (
     "backward",
     "on_after_backward",
 )
-_START_HOOKS = ("on_fit_start", "on_train_start")
 _READ_ONCE = (
     "train_dataloader",
     "accumulate_grad_batches",
@@ -118,6 +118,7 @@ class Loop:
         self._module, self._fit = trainer.lightning_module, trainer.fit_loop
         check_prepared(trainer, data.loader)
         self._position = Position(trainer)
+        self._start_hooks = StartHooks(trainer)
         self._modes = Modes(self._module)
         self._logs = logs.HeldLogs(trainer)
         self._step_schedulers = self._fit.epoch_loop.update_lr_schedulers
@@ -688,17 +689,17 @@ class Loop:
 
     def _repeat_start_hooks(self) -> None:
         """Callbacks open their logs there if they are on the main process, which this was not."""
-        trainer, module = self._trainer, self._module
-        own = (it for it in self._observers if not type(it).__module__.startswith("lightning."))
-        callbacks = [it for it in own if any(overrides(it, Callback, h) for h in _START_HOOKS)]
-        if not callbacks:
+        calls = self._start_hooks.to_repeat(self._observers, is_sharded=self.run.adapter.is_sharded)
+        if not calls:
             return
         counted = self.save_records()
-        without_saves = replaced(trainer, "save_checkpoint", lambda *_, **__: None)
-        with self.run.adapter.undoing_changes(), without_saves:
-            for callback in callbacks:
-                callback.on_fit_start(trainer, module)
-                callback.on_train_start(trainer, module)
+        with (
+            replaced(self._trainer, "save_checkpoint", lambda *_, **__: None),
+            replaced(self._module, "log", lambda *_, **__: None),
+            self._start_hooks.undoing_changes(self.run),
+        ):
+            for call in calls:
+                call()
         self.load_records(counted)
 
     def save_records(self) -> dict[str, Any]:
