@@ -254,3 +254,19 @@ def test_a_new_main_process_keeps_what_rank_zero_opens(stub, monkeypatch, tmp_pa
     lightning_script.fit(lightning(tmp_path), model := Reporting())
     assert model.report == tmp_path / "report"
     assert len(model.layers._forward_hooks) == 1
+
+
+def test_a_new_process_gets_rank_zeros_initial_statistics(stub, monkeypatch, tmp_path):
+    class Normed(lightning_script.Classifier):
+        def __init__(self):
+            super().__init__()
+            self.norm = torch.nn.BatchNorm1d(2, affine=False)
+
+        def on_fit_start(self):
+            if self.trainer.is_global_zero:
+                self.norm(torch.ones(2, 2))
+
+    with stopping_after(monkeypatch, stub, 5):
+        lightning_script.fit(lightning(tmp_path), Normed())
+    lightning_script.fit(lightning(tmp_path), model := Normed())
+    assert model.norm.num_batches_tracked == 1

@@ -35,6 +35,7 @@ class Start:
         #: The run's own folder inside the trainer's, from `elect` on.
         self.folder: Path | None = None
         self._run_id: str | None = None
+        self._is_new_run = False
         self._is_candidate, self._has_lost = True, False
         self._coordinators, self._has_trained = setting("COORDINATORS"), False
         if not self._follows_another():
@@ -68,6 +69,13 @@ class Start:
         while self._has_lost and time.monotonic() < deadline and _status().get("hosts") == []:
             time.sleep(2)
 
+    def wait_for(self, path: Path) -> bool:
+        """Whether the main process has written this file. Only a new run waits for it."""
+        deadline = time.monotonic() + _HEAD_START_S
+        while self._is_new_run and time.monotonic() < deadline and not path.exists():
+            time.sleep(0.1)
+        return path.exists()
+
     def pass_on(self, is_main: bool) -> None:
         """The trainer that trains decides for all others in its process."""
         self._has_trained = True
@@ -86,7 +94,8 @@ class Start:
             is_first = slots.get(host_name()) == {"group": 0, "rank": 0}
         else:
             is_first = setting("SLOT") in (None, _FIRST_SLOT)
-        self._is_candidate = is_first and status.get("step") == 0
+        self._is_new_run = status.get("step") == 0
+        self._is_candidate = is_first and self._is_new_run
 
 
 def _status() -> dict[str, Any]:

@@ -4,11 +4,15 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from typing import Any
+from uuid import uuid4
 
-from lightning.pytorch import Callback
+import torch
+from lightning.pytorch import Callback, LightningModule
 
 from spareline import Run
+from spareline.integrations.files import sync
 from spareline.integrations.hooks import overrides
+from spareline.integrations.start import Start
 from spareline.state.attributes import OF_EVERY_MODULE
 
 _START_HOOKS = ("on_fit_start", "on_train_start")
@@ -53,6 +57,31 @@ class StartHooks:
 
     def _attributes(self) -> dict[str, Any]:
         return {name: it for name, it in vars(self._module).items() if it is not None}
+
+
+def share_statistics(trainer: Any, start: Start) -> None:
+    """A hook may run the model on rank zero alone. DDP would broadcast its running statistics."""
+    module = trainer.lightning_module
+    own = [it for it in trainer.callbacks if not type(it).__module__.startswith("lightning.")]
+    owners = [(module, LightningModule), *((it, Callback) for it in own)]
+    has_hooks = any(overrides(*it, hook) for it in owners for hook in ("setup", *_START_HOOKS))
+    buffers = {
+        name: buffer
+        for prefix, layer in module.named_modules()
+        if getattr(layer, "track_running_stats", False)
+        for name, buffer in layer.named_buffers(prefix)
+    }
+    if start.folder is None or not (has_hooks and buffers):
+        return
+    path = start.folder / "statistics"
+    if start.is_main:
+        torch.save(buffers, staged := path.with_suffix(f".{uuid4().hex}"))
+        sync(str(staged))
+        sync(str(staged.replace(path)))
+    elif start.wait_for(path):
+        for name, saved in torch.load(path, "cpu", weights_only=True).items():
+            if name in buffers and buffers[name].shape == saved.shape:
+                buffers[name].copy_(saved)
 
 
 def _asks_rank(hook: Any) -> bool:

@@ -27,6 +27,7 @@ from spareline.integrations.hooks import replaced
 from spareline.integrations.lightning import logs
 from spareline.integrations.lightning.folders import Folders
 from spareline.integrations.lightning.loop import Loop
+from spareline.integrations.lightning.start_hooks import share_statistics
 from spareline.integrations.lightning.support import can_rename, check_trainer, in_foreground
 from spareline.integrations.start import Start
 from spareline.parallel import replica_group
@@ -186,6 +187,8 @@ class _Strategy(Strategy):
         if self.is_global_zero:
             for logger in trainer.loggers:
                 logger.save()
+        if not self._is_sharded:
+            share_statistics(trainer, self._start)
         self._set_main(False)
         self._start.let_main_join_first()
         parts = self._data, self._set_main, self._start, self._folders, self._early_saves
