@@ -270,3 +270,18 @@ def test_a_new_process_gets_rank_zeros_initial_statistics(stub, monkeypatch, tmp
         lightning_script.fit(lightning(tmp_path), Normed())
     lightning_script.fit(lightning(tmp_path), model := Normed())
     assert model.norm.num_batches_tracked == 1
+
+
+def test_a_new_command_keeps_the_folder_that_setup_names(stub, monkeypatch, tmp_path):
+    class Keep(ModelCheckpoint):
+        def setup(self, *args, **kwargs):
+            self.dirpath = str(tmp_path / "saved")
+            super().setup(*args, **kwargs)
+
+    with stopping_after(monkeypatch, stub, 26):
+        lightning_script.fit(
+            lightning(tmp_path, Keep(), max_epochs=2), lightning_script.Classifier()
+        )
+    monkeypatch.setattr("spareline.job._command_line", ["second"])
+    lightning_script.fit(lightning(tmp_path, Keep(), max_epochs=2), lightning_script.Classifier())
+    assert list(checkpoints(tmp_path / "saved")) == ["epoch=1-step=48.ckpt"]

@@ -14,6 +14,7 @@ from lightning.pytorch.callbacks import ModelCheckpoint
 from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
 
 from spareline import job
+from spareline.integrations.hooks import replaced
 from spareline.integrations.start import Start
 
 
@@ -28,6 +29,12 @@ class Folders:
         """Call it before the `setup` hooks, which fill in what the script has left open."""
         named: dict[object, Any] = {it: it._version for it in self._loggers()}
         self._named = named | {it: it.dirpath for it in self._checkpointers()} | self._named
+
+    def note_names_from_hooks(self) -> None:
+        """Call it after the start hooks. A folder is theirs unless Lightning would choose it."""
+        for callback in self._checkpointers():
+            if self._named.get(callback) is None and callback.dirpath != self._default(callback):
+                self._named[callback] = callback.dirpath
 
     def share_versions(self, start: Start) -> None:
         """The main process notes its `version_N` before it makes it. The others look afterwards."""
@@ -64,8 +71,11 @@ class Folders:
             if is_ours and callback.state_key in records.get("folders", {}):
                 callback.dirpath = records["folders"][callback.state_key]
             elif self._named.get(callback, "") is None:
-                callback.dirpath = None
-                callback.dirpath = callback._ModelCheckpoint__resolve_ckpt_dir(self._trainer)
+                callback.dirpath = self._default(callback)
+
+    def _default(self, callback: Any) -> Any:
+        with replaced(callback, "dirpath", None):
+            return callback._ModelCheckpoint__resolve_ckpt_dir(self._trainer)
 
     def _loggers(self) -> list[Any]:
         return [it for it in self._trainer.loggers if isinstance(it, CSVLogger | TensorBoardLogger)]

@@ -182,6 +182,7 @@ class _Strategy(Strategy):
         assert self._data is not None and self._folders is not None
         fit.reset()
         fit.on_run_start()
+        self._folders.note_names_from_hooks()
         # On SIGTERM Lightning would stop training. Spareline hands this host's slot to a spare.
         trainer._signal_connector.teardown()
         if self.is_global_zero:
