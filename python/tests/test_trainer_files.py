@@ -285,3 +285,10 @@ def test_a_new_command_keeps_the_folder_that_setup_names(stub, monkeypatch, tmp_
     monkeypatch.setattr("spareline.job._command_line", ["second"])
     lightning_script.fit(lightning(tmp_path, Keep(), max_epochs=2), lightning_script.Classifier())
     assert list(checkpoints(tmp_path / "saved")) == ["epoch=1-step=48.ckpt"]
+
+
+def test_nobody_is_main_before_a_continued_run_trains(stub, monkeypatch, tmp_path):
+    with stopping_after(monkeypatch, stub, 2):
+        huggingface_script.build(huggingface, tmp_path, max_steps=4).train()
+    start_from_store(monkeypatch, stub)
+    assert not Start().is_main

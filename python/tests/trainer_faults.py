@@ -138,7 +138,11 @@ def use_stub(monkeypatch, folder: Path) -> StubRun:
     monkeypatch.setattr("spareline.run.Connection", stub.connect)
     monkeypatch.setattr(
         "spareline.integrations.start._status",
-        lambda: {"run_id": f"{stub.id:016x}", "step": stub.step + stub.unused_steps},
+        lambda: {
+            "run_id": f"{stub.id:016x}",
+            "step": stub.step + stub.unused_steps,
+            "updates": stub.step,
+        },
     )
     return stub
 

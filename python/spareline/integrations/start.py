@@ -2,7 +2,7 @@
 
 Every process runs the script from its top, on the initial weights, also one that starts days
 later. The leader names a main group only with a step, and a process joins only after its start
-hooks. So it asks for the run's status. If no step has committed, it may take a lock in the
+hooks. So it asks for the run's status. If the model has had no update, it may take a lock in the
 trainer's folder. The holder is the main process until it begins to train, or another has a step.
 """
 
@@ -94,7 +94,7 @@ class Start:
             is_first = slots.get(host_name()) == {"group": 0, "rank": 0}
         else:
             is_first = setting("SLOT") in (None, _FIRST_SLOT)
-        self._is_new_run = status.get("step") == 0
+        self._is_new_run = status.get("step") == 0 and not status.get("updates")
         self._is_candidate = is_first and self._is_new_run
 
 

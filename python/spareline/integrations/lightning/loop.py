@@ -499,7 +499,7 @@ class Loop:
 
     def _make_early_saves(self) -> None:
         while self._early_saves:
-            if self.run.current_log_step == 1 and self.run.group == 0:
+            if self.run.current_log_step == self.run.current_step == 1 and self.run.group == 0:
                 with self.run.evaluating(math.inf):
                     self.records.save(*self._early_saves[0])
             del self._early_saves[0]
