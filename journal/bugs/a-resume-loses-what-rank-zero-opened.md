@@ -6,8 +6,8 @@ Ids: 9c8-files-6. Found by the independent test of the trainers' files.
 
 **Cause.** The repeat in a new main process undid every attribute, and left out `setup` and the module's hooks.
 
-**Fix.** An attribute that has had no value in that process stays. A callback's `setup` and the module's start hooks are repeated if their code asks for the rank. Submodules and forward hooks are put back.
+**Fix.** An attribute that has had no value in that process stays. The module's start hooks are repeated if their code asks for the rank. Submodules and forward hooks are put back.
 
 **Tests.** `test_a_new_main_process_keeps_what_rank_zero_opens`, in `test_trainer_files.py`.
 
-**Cost.** Those further hooks are not repeated for a sharded model, or if only a function that they call asks for the rank.
+**Cost.** The module's hooks are not repeated for a sharded model, or if only another object's method asks for the rank. `setup` is never repeated, so what it opens on rank zero is still missing in a new main process.

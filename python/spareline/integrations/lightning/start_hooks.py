@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
+from inspect import isfunction
 from typing import Any
 from uuid import uuid4
 
@@ -16,6 +17,7 @@ from spareline.integrations.start import Start
 from spareline.state.attributes import OF_EVERY_MODULE
 
 _START_HOOKS = ("on_fit_start", "on_train_start")
+_FRAMEWORKS = ("lightning.", "torch.")
 _RANKS = {"is_global_zero", "global_rank", "rank_zero_only"}
 
 
@@ -27,10 +29,10 @@ class StartHooks:
         self._set_at_first = set(self._attributes())
 
     def to_repeat(self, callbacks: list[Callback], *, is_sharded: bool) -> list[Callable[[], None]]:
-        """`setup` and the module's hooks also build things, so they must ask for the rank."""
+        """The module's hooks also build things, so they must ask for the rank."""
         both = self._trainer, self._module
         own = [it for it in callbacks if not type(it).__module__.startswith("lightning.")]
-        calls = [(partial(it.setup, *both, stage=self._trainer.state.fn), False) for it in own]
+        calls: list[tuple[partial[None], bool]] = []
         for hook in _START_HOOKS:
             calls += [
                 (partial(getattr(it, hook), *both), overrides(it, Callback, hook)) for it in own
@@ -85,4 +87,14 @@ def share_statistics(trainer: Any, start: Start) -> None:
 
 
 def _asks_rank(hook: Any) -> bool:
-    return hasattr(hook, "__code__") and not _RANKS.isdisjoint(hook.__code__.co_names)
+    """It follows the methods and functions that the hook names, except the frameworks' own."""
+    owner, left = type(getattr(hook, "__self__", None)), [hook]
+    names: set[str] = set()
+    while left:
+        if code := getattr(function := left.pop(), "__code__", None):
+            for name in set(code.co_names) - names:
+                names.add(name)
+                found = getattr(owner, name, function.__globals__.get(name))
+                if isfunction(found) and not str(found.__module__).startswith(_FRAMEWORKS):
+                    left.append(found)
+    return not _RANKS.isdisjoint(names)
