@@ -266,10 +266,14 @@ def test_a_new_process_gets_rank_zeros_initial_statistics(stub, monkeypatch, tmp
             if self.trainer.is_global_zero:
                 self.norm(torch.ones(2, 2))
 
+        def on_train_batch_start(self, *_):
+            at_warmup.setdefault(self, int(self.norm.num_batches_tracked))
+
+    at_warmup: dict[Normed, int] = {}
     with stopping_after(monkeypatch, stub, 5):
         lightning_script.fit(lightning(tmp_path), Normed())
-    lightning_script.fit(lightning(tmp_path), model := Normed())
-    assert model.norm.num_batches_tracked == 1
+    lightning_script.fit(lightning(tmp_path), Normed())
+    assert list(at_warmup.values()) == [1, 1]
 
 
 def test_a_new_command_keeps_the_folder_that_setup_names(stub, monkeypatch, tmp_path):
