@@ -17,7 +17,7 @@ Meanwhile the run saves, and retires the sums that the save covers. The same hap
 - The disks that took over got 20 s of their own, so hung disks held up a run with exact kernels twice. There they now get `sum_write_s` if the step has used up its time.
 - Counting a disk as failed because it was late for 10 s moved stripes about among equally slow disks. While commits go on, only refusals count.
 
-**What is left.** Two cases still commit without a sum, with the former warning and save. One is a run whose gradients repeat although its `stats` or buffers do not, while no disk at all takes the sum.
+**What is left.** Two cases still commit without a sum, with the former warning and save. One is a run whose gradients repeat although its `stats` or buffers do not, if [the warm-up has not shown that](9c8-sums-2-a-timer-in-stats-loses-steps.md), while no disk at all takes the sum.
 The other is two hosts that keep storing different bytes for one stripe, since only the next vote can show which of them is faulty.
 
 **Tests.** `testing/sim/tests/durable_commits.rs`, and the checker's `check_commit_survives_power_cut` in every seed.

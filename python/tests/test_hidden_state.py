@@ -3,6 +3,7 @@
 import copy
 import itertools
 import re
+import time
 from array import array
 from pathlib import Path
 from signal import SIGKILL
@@ -625,6 +626,26 @@ def test_a_noisy_cpu_does_not_ask_for_gloos_slower_all_reduce(monkeypatch):
     monkeypatch.setattr(_Host, "answer", note_claim)
     Noisy().train(2)
     assert claims[-2:] == [(False, True)] * 2
+
+
+@pytest.mark.parametrize("is_timed", [False, True])
+def test_a_timer_in_stats_is_reported_but_widens_no_tolerance(is_timed: bool, monkeypatch):
+    answer, claims = _Host.answer, []
+    spareline.host_local("claims")
+
+    def note_claim(host, done):
+        if isinstance(done, Done.Computed):
+            claims.append(done.summary[-3:])
+        answer(host, done)
+
+    def step_with_stats(run, loss=None):
+        return step(run, loss, stats={"time": time.perf_counter() % 1 if is_timed else 0.5})
+
+    step = spareline.Run.step
+    monkeypatch.setattr(_Host, "answer", note_claim)
+    monkeypatch.setattr(spareline.Run, "step", step_with_stats)
+    Stepped().train(2)
+    assert claims[-2:] == [(is_timed, False, False)] * 2
 
 
 @pytest.mark.parametrize(("size", "share_of_passes"), [(1e-3, 1), (0.5, 1), (0.5, 0.3)])

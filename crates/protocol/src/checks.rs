@@ -110,6 +110,9 @@ pub struct Summary {
     /// so no order of addition would let a replay compute the same sum.
     #[serde(default)]
     pub wants_backend: bool,
+    /// Whether a repeated pass may get another `extras_hash` although its gradient is the same.
+    #[serde(default)]
+    pub extras_may_differ: bool,
     /// What this rank adds to [`StepSize::samples`](crate::StepSize::samples).
     #[serde(default)]
     pub samples: u64,
@@ -131,6 +134,7 @@ impl std::iter::Sum for Summary {
             extras_hash: all.extras_hash.wrapping_add(piece.extras_hash),
             may_be_noisy: all.may_be_noisy || piece.may_be_noisy,
             wants_backend: all.wants_backend || piece.wants_backend,
+            extras_may_differ: all.extras_may_differ || piece.extras_may_differ,
             samples: all.samples.saturating_add(piece.samples),
         })
     }

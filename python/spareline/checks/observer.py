@@ -128,6 +128,11 @@ class Observer:
         return self._probes.may_be_noisy
 
     @property
+    def extras_may_differ(self) -> bool:
+        """Whether a repeated warm-up pass has given another loss, other statistics or buffers."""
+        return self._probes.extras_may_differ
+
+    @property
     def has_seen_noise(self) -> bool:
         """Whether two warm-up passes have in fact given two gradients."""
         return self._probes.has_differed

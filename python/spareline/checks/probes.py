@@ -52,6 +52,10 @@ class Probes:
         self._latest = self.first = torch.empty(0, device="cpu")
         #: The same for what the latest warm-up pass has added to each buffer.
         self.buffer_changes = self.first
+        #: The numbers that the latest warm-up pass has given to `run.step`.
+        self.metrics = self.first
+        #: Whether those numbers or the buffers have differed in a repeated pass, as a timer does.
+        self.extras_may_differ = False
         #: That sample once master weights have their `grad` too, and this rank's `divide_by` or 0.
         #: They are noted only in the passes that test a balanced run.
         self.handed_in = self.first, 0.0
@@ -110,9 +114,18 @@ class Probes:
         apart, *sizes = map(math.fsum, zip(*self.gather(ours), strict=True))
         return math.sqrt(apart / max(sizes)) if apart > 0 else 0.0
 
+    def _repeat_pass(self) -> Passes[Tensor]:
+        """Like `run_pass`, but it also compares what a replay must repeat beside the gradient."""
+        metrics, buffers = self.metrics, self.buffer_changes
+        sample = yield from self.run_pass()
+        # The first pass may have found further buffers, which come last.
+        are_buffers_alike = buffers.equal(self.buffer_changes[: len(buffers)])
+        self.extras_may_differ = not (are_buffers_alike and metrics.equal(self.metrics))
+        return sample
+
     def _find_hidden_state(self) -> Passes[float]:
         """By how much a pass changes the gradient of the next, unless that is only noise."""
-        samples = [self.first, (yield from self.run_pass())]
+        samples = [self.first, (yield from self._repeat_pass())]
         if not (change := self.distance(*samples)):
             self._has_repeated = True
             return 0.0

@@ -5,7 +5,7 @@ from contextlib import AbstractContextManager
 from dataclasses import replace
 from typing import TYPE_CHECKING
 
-from torch import nn
+from torch import Tensor, nn
 
 from spareline import world
 from spareline.checks import world_probes
@@ -65,6 +65,10 @@ class WarmupChecks:
     def after_undoing(self, changed_buffers: Sequence[Place]) -> None:
         """The first pass had changed these."""
         self._body.check_no_lazy_init(changed_buffers, self._changed_attributes)
+
+    def note_metrics(self, values: Tensor) -> None:
+        """A warm-up pass has given these numbers to `run.step`."""
+        self._probes.metrics = values
 
     def after_dealt_pass(self, divisor: float) -> None:
         """A pass that `probes_for_balance` has asked for has called `run.step`."""

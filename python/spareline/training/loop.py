@@ -317,7 +317,7 @@ class Loop:
             self._answer(Done.Failed())
             return True
         wants_backend = checks.has_seen_noise and self.trainer.has_faster_all_reduce
-        summary = *result.summary, wants_backend, checks.may_be_noisy
+        summary = *result.summary, checks.extras_may_differ, wants_backend, checks.may_be_noisy
         done = Done.Computed(summary, result.digest, result.loss, feed.ended_in, feed.samples)
         checks.before_answer(done, self.position.step)
         self.position.may_hold_garbage = False

@@ -140,6 +140,13 @@ class MetricsFormat:
     def own_divisor(self, metrics: Metrics) -> Tensor:
         return self._tensor(0 if metrics.divide_by is None else metrics.divide_by).sum()
 
+    def own_values(self, metrics: Metrics) -> Tensor:
+        """All of this rank's numbers, on the CPU."""
+        stats = [metrics.stats[name] for name in sorted(metrics.stats)]
+        given = [metrics.loss, metrics.divide_by, *stats]
+        values = [self._tensor(0 if each is None else each).flatten() for each in given]
+        return torch.cat(values).cpu().float().nan_to_num()
+
     def read_divisor(self, floats: Tensor, groups: int) -> float:
         """Waits for what `pack` has given, and refuses an integer that would be rounded."""
         floats, shift = floats[: self.floats].cpu(), _DIGIT_BITS * (_DIGITS - 1)

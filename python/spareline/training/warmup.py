@@ -89,10 +89,12 @@ class WarmUp:
             if self._knows_of_balance:
                 divisor = self._trainer.floats.metrics.own_divisor(metrics)
                 self._checks.after_dealt_pass(float(divisor))
+            self._checks.note_metrics(self._trainer.floats.metrics.own_values(metrics))
             return self._trainer.drop_gradient()
         if self._trainer.sharding is not None:
             self._feed.source.check_ranks(self._trainer.sharding.group.gather)
         self._findings = self._learn_from_pass(metrics)
+        self._checks.note_metrics(self._trainer.floats.metrics.own_values(metrics))
 
     def tries_again_after(self, error: BaseException) -> bool:
         """A mistake in the script raises on the second batch too, and then ends the process."""

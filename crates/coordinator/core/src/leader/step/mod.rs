@@ -184,7 +184,8 @@ impl StepInFlight {
         parts: Parts,
     ) -> Option<Entry> {
         let (view, run_state) = (cx.hosts.view(cx.now, cx.run_state), cx.run_state);
-        let is_noisy = run_state.is_noisy() || results.passes().iter().any(|it| it.1.may_be_noisy);
+        let is_noisy = run_state.is_noisy()
+            || results.passes().iter().any(|it| it.1.may_be_noisy || it.1.extras_may_differ);
         let Storage { disk_failures, sums, .. } = &mut *cx.storage;
         match disk_failures.judge(view, &sums.writes, !is_noisy, &digests) {
             SumVerdict::Commit => Some(self.commit(cx, digests, results, parts)),

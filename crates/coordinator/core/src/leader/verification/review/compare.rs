@@ -262,6 +262,7 @@ mod tests {
             extras_hash: 0,
             may_be_noisy: false,
             wants_backend: false,
+            extras_may_differ: false,
             samples: 0,
         })
     }
