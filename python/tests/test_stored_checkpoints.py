@@ -32,7 +32,7 @@ def test_a_run_continues_from_a_stored_checkpoint(
             [[inputs[group, first[group] + nth, rank] for rank in range(ranks)] for group in (0, 1)]
             for nth in range(3)
         ]
-        earlier = known["updates"][: known["inherited"] + done]
+        earlier = known["updates"][: known["inherited"] + known["stopped_at"]]
         assert_has_had(new.export(), earlier + updates)
         assert min(first) >= done
         if not name.startswith("51cc3b88") and ranks == len(earlier[0][0]):
