@@ -25,6 +25,18 @@ In every seed, the checker now demands at each commit of a noisy step that simul
 
 The planner's run that restarts from asynchronous saves keeps 92.3%, so the default is now behind it at this size. With 480 groups the stripes are small enough to be hidden.
 
+**Measured.** The two commits ran in turns, three times each, as release builds on an otherwise idle VM with 32 AMD EPYC cores, one shape at a time. They differ by other fixes too.
+
+    python benchmarks/capped_links/steps.py --shapes ddp4 short slow-disk --steps 12 --turns 1
+
+| Mean step against plain PyTorch's, by run | Before, 9c8651d9 | After, 9897d44f |
+|---|---|---|
+| `ddp4` | 0.999, 0.998, 1.003 (-2, -4, +6 ms) | 1.004, 0.998, 1.003 (+6, -4, +5 ms) |
+| `short` | 1.120, 1.129, 1.098 (+16, +17, +13 ms) | 1.148, 1.095, 1.139 (+20, +13, +19 ms) |
+| `slow-disk` | 0.997, 1.028, 1.029 (-6, +65, +66 ms) | 1.084, 1.120, 1.112 (+195, +273, +257 ms) |
+
+Only for `slow-disk` do the ranges not overlap. It now misses its target of 1.03.
+
 **Not built.** The lane's two copies share the machines' disks. Holding the second back until the commit would leave a wait of 117 ms in the same model. But one slow or full disk would then hold up every step,
 and the last step would nearly always be on one disk only.
 
