@@ -51,6 +51,7 @@ def test_a_kill_a_preemption_and_the_loss_of_every_disk(cluster: Cluster, exampl
     # The kill takes a copy of some sums away, which causes one save unless its host is back soon.
     *earlier, last = sorted({event["step"] for event in cluster.events("durable")})
     assert last == saved and len(earlier) <= 1, cluster.output()
+    assert all(step >= KILL - 1 for step in earlier), cluster.output()
     assert not cluster.events("restore"), "the kill has cost more than its step"
 
     submit()
