@@ -7,8 +7,8 @@ from inspect import isfunction
 from typing import Any
 from uuid import uuid4
 
-import torch
 from lightning.pytorch import Callback, LightningModule
+from safetensors.torch import load, save
 
 from spareline import Run
 from spareline.integrations.files import sync
@@ -77,11 +77,12 @@ def share_statistics(trainer: Any, start: Start) -> None:
         return
     path = start.folder / "statistics"
     if start.is_main:
-        torch.save(buffers, staged := path.with_suffix(f".{uuid4().hex}"))
+        staged = path.with_suffix(f".{uuid4().hex}")
+        staged.write_bytes(save({name: it.to("cpu", copy=True) for name, it in buffers.items()}))
         sync(str(staged))
         sync(str(staged.replace(path)))
     elif start.wait_for(path):
-        for name, saved in torch.load(path, "cpu", weights_only=True).items():
+        for name, saved in load(path.read_bytes()).items():
             if name in buffers and buffers[name].shape == saved.shape:
                 buffers[name].copy_(saved)
 
