@@ -39,15 +39,15 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch test-struck-loops \
 	test-open-bugs test-fixed-bugs test-promises test-promises-short test-older-torch-short \
 	test-ports test-wheel fuzz build extension release environments wheel docs lint licenses \
-	advisories format golden test-kubernetes test-stores test-megatron test-megatron-full
+	advisories format golden test-kubernetes test-stores test-simulated test-megatron test-megatron-full
 
 quick: build extension
 	$(MAKE) --jobs=3 --keep-going --output-sync --old-file=extension lint quick-rust quick-python
 
 # Without the tests that start real processes, and with fewer seeds.
 quick-rust:
-	$(CARGO_TEST) --no-fail-fast --lib --bins --test suite --test imports --test docs -- \
-		--quiet --skip seeds:: --skip sabotage::
+	$(CARGO_TEST) --no-fail-fast --lib --bins --test suite --test simulated --test imports \
+		--test docs -- --quiet --skip seeds:: --skip sabotage::
 	$(TARGET)/debug/spareline-sim --seeds 0..200
 
 # A test in one process needs no more than one core.
@@ -55,8 +55,10 @@ quick-python: extension
 	$(PYTEST) --quiet -rfE --numprocesses=$$(nproc) -m 'not e2e or quick' python/tests
 
 test: build extension $(TORCHTITAN)/.ready $(MEGATRON)/.ready
-	$(CARGO_TEST) --no-fail-fast
-	$(PYTEST) python/tests
+# The two patterns match all but `simulated`.
+	$(CARGO_TEST) --no-fail-fast --lib --bins --test '[!s]*' --test 's[!i]*'
+	$(CARGO_TEST) --no-fail-fast --doc
+	$(MAKE) --jobs=2 --old-file=build --old-file=extension --output-sync test-python test-simulated
 # Each of these ends with a few long runs, which leave most of a large machine idle.
 	$(MAKE) --jobs=$(if $(IS_LARGE_MACHINE),4,1) --old-file=build --old-file=extension --output-sync \
 		test-fakegpu test-torchtitan test-megatron test-deploy
@@ -64,6 +66,10 @@ test: build extension $(TORCHTITAN)/.ready $(MEGATRON)/.ready
 # The Rust tests start an S3 server from the environment.
 test-rust: build $(VENV)/.ready
 	$(CARGO_TEST) --no-fail-fast
+
+# These have no deadlines, so they can take the cores that other tests leave idle.
+test-simulated: build
+	nice -n 19 env $(CARGO_TEST) --test simulated
 
 # Buckets on real servers. It needs `minio`, from conda-forge's minio-server, and npm's `azurite`.
 test-stores: build

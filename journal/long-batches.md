@@ -91,7 +91,7 @@ To train on it would take a wait of up to `load_batch_s` for all, which a hang w
 - A long batch that had been waited for made its checker late. A check now gets the time that the owner took.
 - Random seeds found that the other ranks of a late group were given up at the quorum, and a panic in the replay of a run that had shrunk.
 
-    cargo test -p spareline-sim --test suite lateness
+    cargo test -p spareline-sim --test simulated lateness
 
 ## A second look
 
