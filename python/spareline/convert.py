@@ -11,7 +11,7 @@ import argparse
 import json
 import re
 import warnings
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +26,7 @@ from spareline.state.model import is_optimizers
 
 _OPTIMIZER = "optimizer."
 _PRIVATE = "spareline."
+_NAMES = "state_dict_names"
 _LARGE_VALUES = re.compile(r"spareline\.values\.[0-9a-f]{16}")
 
 
@@ -35,7 +36,9 @@ def to_dcp(export: Path, folder: Path, *, model_key: str = "model") -> None:
     With an empty `model_key` the model's tensors are at the top level, as torchtitan has them.
     """
     tensors, prefix = load_file(export), f"{model_key}." if model_key else ""
-    flat: dict[str, Any] = {prefix + name: tensor for name, tensor in _model_of(tensors).items()}
+    names = _names_in(export)
+    flat: dict[str, Any] = {prefix + name: it for name, it in _model_of(tensors, names).items()}
+    flat |= {prefix + tied: tensors[first] for first, *others in names.values() for tied in others}
     for path, node in (values := _values_of(export, tensors)).items():
         name = path.partition(".")[2]
         if path.startswith(_OPTIMIZER):
@@ -57,7 +60,7 @@ def to_hugging_face(export: Path, folder: Path, *, file_bytes_max: int = 5 * 10*
     """Writes the model's weights and their index. `from_pretrained` also needs a config.json."""
     files: list[dict[str, Tensor]] = [{}]
     total_bytes = file_bytes = 0
-    for name, tensor in _model_of(load_file(export)).items():
+    for name, tensor in _model_of(load_file(export), _names_in(export)).items():
         if files[-1] and file_bytes + tensor.nbytes > file_bytes_max:
             files.append({})
             file_bytes = 0
@@ -74,15 +77,25 @@ def to_hugging_face(export: Path, folder: Path, *, file_bytes_max: int = 5 * 10*
     sync_tree(folder)
 
 
-def _model_of(tensors: Mapping[str, Tensor]) -> dict[str, Tensor]:
+def _model_of(tensors: Mapping[str, Tensor], renamed: Iterable[str]) -> dict[str, Tensor]:
     public = {name: tensor for name, tensor in tensors.items() if not name.startswith(_PRIVATE)}
-    return {name: tensor for name, tensor in public.items() if not is_optimizers(name, tensors)}
+    names = {*tensors, *renamed}
+    return {name: tensor for name, tensor in public.items() if not is_optimizers(name, names)}
+
+
+def _metadata_of(export: Path) -> dict[str, str]:
+    with safe_open(export, "pt") as file:
+        return file.metadata() or {}
+
+
+def _names_in(export: Path) -> dict[str, list[str]]:
+    """The names in the `state_dict` of each tensor that has several there, or another."""
+    return dict(json.loads(_metadata_of(export).get(_NAMES, "{}")))
 
 
 def _values_of(export: Path, tensors: Mapping[str, Tensor]) -> dict[str, Any]:
     """The optimizer's entries and the modules' extra state, as `tree.encode` wrote them."""
-    with safe_open(export, "pt") as file:
-        metadata = file.metadata() or {}
+    metadata = _metadata_of(export)
     wanted = (it for it in metadata if it.startswith(_OPTIMIZER) or it.endswith("._extra_state"))
     values = {path: json.loads(metadata[path]) for path in wanted}
     for name, tensor in tensors.items():

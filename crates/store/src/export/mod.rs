@@ -13,6 +13,7 @@ use anyhow::{Context, ensure};
 use rayon::prelude::*;
 pub use safetensors::Dtype;
 use safetensors::SafeTensors;
+use serde::Deserialize;
 
 use self::{
     files::Files,
@@ -26,6 +27,18 @@ const PRIVATE: &str = "spareline.";
 const VALUES_KEYS: [&str; 2] = ["spareline.values", "spareline.values_tensor"];
 /// It describes the script, and is no state.
 const SETUP: &str = "spareline.setup.record";
+const MODEL_KEY: &str = "spareline.export";
+/// Where an export has all [`Model::names`].
+const NAMES_KEY: &str = "state_dict_names";
+
+/// What a shard says about the script's model. Those of earlier versions say nothing.
+#[derive(Default, Deserialize)]
+struct Model {
+    /// The names in the `state_dict` of each tensor that has several there, or another.
+    names: BTreeMap<String, Vec<String>>,
+    parameters: BTreeSet<String>,
+    lacking: BTreeSet<String>,
+}
 
 /// Which tensors an export includes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +54,7 @@ pub enum Contents {
 pub struct ExportOptions {
     /// Which tensors.
     pub contents: Contents,
-    /// The type of the trained parameters: F32, BF16 or F16. All other tensors keep theirs.
+    /// The type of the parameters: F32, BF16 or F16. All other tensors keep theirs.
     pub dtype: Option<Dtype>,
     /// Makes the export a folder of files with an index. No tensor is split between two.
     pub file_bytes_max: Option<u64>,
@@ -54,10 +67,11 @@ pub struct Export {
     tensors: BTreeMap<String, Tensor>,
     /// The entries that are no tensors, each as JSON. They go into the file's metadata.
     values: BTreeMap<String, String>,
+    names: BTreeMap<String, Vec<String>>,
     omissions: Omissions,
 }
 
-/// What the shards have and the export cannot have, by name.
+/// What the export cannot have, by name.
 #[derive(Debug, Default)]
 pub struct Omissions {
     /// Parameters of which the ranks hold different copies. The export has the first.
@@ -66,6 +80,8 @@ pub struct Omissions {
     pub others: BTreeSet<String>,
     /// What a module's `get_extra_state` gave, if that is no tensor and only the model is exported.
     pub extra_state: BTreeSet<String>,
+    /// The entries of the model's `state_dict` that no checkpoint has, such as packed weights.
+    pub unsaved: BTreeSet<String>,
 }
 
 impl Export {
@@ -74,8 +90,8 @@ impl Export {
     pub fn begin(path: &Path, options: ExportOptions) -> io::Result<Self> {
         assert!(options.dtype.is_none_or(|it| FLOATS.contains(&it)), "only floats are converted");
         let files = Files::begin(path, options.file_bytes_max)?;
-        let (tensors, values, omissions) = Default::default();
-        Ok(Self { options, files, tensors, values, omissions })
+        let (tensors, values, names, omissions) = Default::default();
+        Ok(Self { options, files, tensors, values, names, omissions })
     }
 
     /// Adds the pieces of one shard. If several shards have the same piece, the first is used.
@@ -90,6 +106,8 @@ impl Export {
             }
             [None, None] => None,
         };
+        let model = metadata.get(MODEL_KEY).map(|it| serde_json::from_str(it)).transpose()?;
+        let model: Model = model.unwrap_or_default();
         let names: BTreeSet<_> = pieces.iter().map(|piece| piece.name.as_str()).collect();
         // A model may have a submodule named `optimizer`. But a shard of PyTorch's has a parameter's
         // state beside the parameter, as `optimizer.PARAMETER.KEY`.
@@ -103,20 +121,22 @@ impl Export {
         let mut wanted = Vec::new();
         for piece in &pieces {
             let state = format!("{OPTIMIZER}{}", piece.name);
-            let is_trained = values.as_ref().is_some_and(|values| values.contains_key(&state));
+            let is_parameter = model.parameters.contains(&piece.name)
+                || values.as_ref().is_some_and(|values| values.contains_key(&state));
             let extra_state = extra_state_of_module(&piece.name);
             let is_private = piece.name.starts_with(PRIVATE) && extra_state.is_none();
-            if is_everything || is_trained || !(is_private || is_optimizers(&piece.name)) {
-                let name = extra_state.unwrap_or(&piece.name);
+            if is_everything || is_parameter || !(is_private || is_optimizers(&piece.name)) {
+                let renamed = model.names.get(&piece.name).and_then(|names| names.first());
+                let name = extra_state.unwrap_or(renamed.unwrap_or(&piece.name));
                 // The simulated workload's shards have no values, and no buffers.
-                let is_weight = is_trained || values.is_none() && !is_optimizers(name);
+                let is_weight = is_parameter || values.is_none() && !is_optimizers(name);
                 let dtype =
                     self.options.dtype.filter(|_| is_weight && FLOATS.contains(&piece.dtype));
                 let tensor = self.take(name, piece, dtype.unwrap_or(piece.dtype));
                 wanted.push((
                     name,
                     piece,
-                    is_trained,
+                    is_parameter,
                     tensor.with_context(|| cannot_export(name))?,
                 ));
             }
@@ -125,11 +145,11 @@ impl Export {
             tensor.write(piece, &self.files.open(tensor.file)?).with_context(|| cannot_export(name))
         });
         let agreements: Vec<bool> = agreements.collect::<anyhow::Result<_>>()?;
-        for ((name, _, is_trained, tensor), agrees) in wanted.into_iter().zip(agreements) {
+        for ((name, _, is_parameter, tensor), agrees) in wanted.into_iter().zip(agreements) {
             self.tensors.insert(name.into(), tensor);
             if !agrees {
                 let Omissions { parameters, others, .. } = &mut self.omissions;
-                if is_trained { parameters } else { others }.insert(name.into());
+                if is_parameter { parameters } else { others }.insert(name.into());
             }
         }
         for (name, value) in values.iter().flatten().filter(|(name, _)| *name != SETUP) {
@@ -142,6 +162,8 @@ impl Export {
                 self.omissions.others.insert(name.clone());
             }
         }
+        self.names.extend(model.names);
+        self.omissions.unsaved.extend(model.lacking);
         Ok(())
     }
 
@@ -174,7 +196,15 @@ impl Export {
     }
 
     /// Completes the files, and returns how many tensors they have.
-    pub fn finish(self, metadata: &HashMap<String, String>) -> anyhow::Result<usize> {
+    pub fn finish(mut self, metadata: &HashMap<String, String>) -> anyhow::Result<usize> {
+        for key in metadata.keys() {
+            if let Some(entry) = self.values.remove(key) {
+                self.values.insert(key.replacen(PRIVATE, "spareline.state.", 1), entry);
+            }
+        }
+        if !self.names.is_empty() {
+            self.values.insert(NAMES_KEY.into(), serde_json::to_string(&self.names)?);
+        }
         self.files.finish(&self.tensors, &self.values, metadata)?;
         Ok(self.tensors.len())
     }

@@ -38,7 +38,7 @@ pub struct Args {
     /// If the ranks' copies of a parameter differ, take the lowest rank's
     #[arg(long)]
     first_copy: bool,
-    /// Convert the trained parameters to this type
+    /// Convert the parameters to this type
     #[arg(long, value_name = "TYPE")]
     dtype: Option<Float>,
     /// Write files of at most this size, with an index as Hugging Face has it
@@ -79,7 +79,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         export = add_shards(export, &locator, found) => export?,
         _ = tokio::signal::ctrl_c() => return Ok(Exit::Interrupted),
     };
-    let Omissions { parameters, others, extra_state } = export.omissions();
+    let Omissions { parameters, others, extra_state, unsaved } = export.omissions();
     if !parameters.is_empty() && !args.first_copy {
         let cause = format!("the ranks hold different copies of {}", some_of(parameters));
         let hint = "a name must mean one tensor on all ranks; if these are replicas that differ \
@@ -91,6 +91,13 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     }
     if !extra_state.is_empty() {
         eprintln!("only --optimizer exports {}, which is no tensor", some_of(extra_state));
+    }
+    if !unsaved.is_empty() {
+        eprintln!(
+            "the file lacks {} of the model's state_dict: a checkpoint has only parameters, \
+             buffers and extra state",
+            some_of(unsaved)
+        );
     }
     let (run, step) = (found.run.to_string(), found.step.to_string());
     // Loaders of PyTorch models look for `format`.
