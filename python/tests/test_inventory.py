@@ -17,14 +17,15 @@ steps, order, scale, *is_sharded = sys.argv[1:]
 model = torch.nn.ModuleDict({name: torch.nn.Linear(1, 1, bias=False) for name in order})
 for parameter in model.parameters():
     torch.nn.init.zeros_(parameter)
-model.register_buffer("scale", torch.tensor(float(scale)), persistent=False)
+model.register_buffer("scale", torch.tensor(abs(float(scale))), persistent=False)
+model._signs = {"b": [torch.tensor(float(scale)).sign()]}
 if is_sharded:
     spareline.init_process_group("gloo")
 else:  # No pass reads it, so it may hold anything.
     model.register_buffer("place", torch.tensor(os.getpid()), persistent=False)
 run = spareline.Run(model, torch.optim.SGD(model.parameters(), 1.0))
 for _ in run.batches(lambda batch: torch.tensor(batch.seed % 999), steps=int(steps)):
-    (model["a"].weight * model.scale - model["b"].weight).sum().backward()
+    (model["a"].weight * model.scale - model["b"].weight * model._signs["b"][0]).sum().backward()
     run.step()
 """
 
@@ -46,6 +47,7 @@ def test_another_order_or_another_unsaved_buffer_is_refused(cluster: Cluster, la
     run("--groups 1 --coordinators 1", "2 ab 1", 0)
     assert "in the run's order" in run("", "4 ba 1", 1)
     assert "unsaved tensors named `scale`" in run("", "4 ab 2", 1)
+    assert "unsaved tensors named `_signs`" in run("", "4 ab -1", 1)
     run("--new-settings", "4 ba 1", 1)
     assert len(lines(cluster.dir / "steps.jsonl")) == 2
     run("--new-settings", "4 ab 2", 0)
@@ -169,3 +171,47 @@ def test_a_new_host_has_the_optimizers_entries_in_the_runs_order(stub):
         return list(map(len, optimizer.state))
 
     assert order_after(2) == order_after(4) == [2, 1]
+
+
+def test_a_rewind_undoes_what_updates_have_done_to_unsaved_tensors():
+    model = nn.Linear(1, 1)
+    for name, value in ("mask", torch.ones(2)), ("table", torch.ones(1)), ("cache", None):
+        model.register_buffer(name, value, persistent=False)
+    state = State(model, [], {})
+    first = state.snapshot(0, 1).bytes
+    with state.updated.saving_changes():
+        model.mask[0], model.table, model.cache = 0, torch.ones(3), torch.ones(1)
+    state.refresh()
+    later = state.outline()
+    state.install(first)
+    assert (model.mask.tolist(), model.table.tolist(), model.cache) == ([1, 1], [1], None)
+    state.install(later)
+    assert [it.tolist() for it in model.buffers()] == [[0, 1], [1, 1, 1], [1]]
+
+
+def test_a_run_from_the_store_has_the_table_that_an_update_has_built(stub, monkeypatch):
+    def rows_after(steps: int) -> int:
+        torch.manual_seed(0)
+        (model := nn.Linear(1, 1)).register_buffer("table", torch.ones(1), persistent=False)
+
+        def grow(commit: spareline.Commit) -> None:
+            model.table = torch.ones(4) if commit.step == 1 else model.table
+
+        train(model, torch.optim.SGD(model.parameters()), steps, on_step=grow)
+        return len(model.table)
+
+    rows_after(2)
+    start_from_store(monkeypatch, stub)
+    assert rows_after(3) == 4
+
+
+def test_a_run_from_the_store_notices_another_setting_with_param_in_its_name(stub, monkeypatch):
+    def train_with(scales: bool, steps: int) -> None:
+        torch.manual_seed(0)
+        group = {"params": (model := nn.Linear(1, 1)).parameters(), "scale_parameter": scales}
+        train(model, torch.optim.SGD([group]), steps)
+
+    train_with(True, 2)
+    start_from_store(monkeypatch, stub)
+    with pytest.raises(spareline.BadInputError, match=r"param_groups\[0\]` differs"):
+        train_with(False, 3)

@@ -88,7 +88,7 @@ pub struct ModelInventory {
     pub order: u64,
     /// The modules, and the tensors that each host builds for itself. New settings may change them.
     pub unsaved: BTreeMap<String, u64>,
-    /// Such tensors of a few elements. One may only show a module its device, and hold garbage.
+    /// Such tensors that are small, private or in a list. One may be scratch, and hold garbage.
     #[serde(default)]
     pub small: BTreeMap<String, u64>,
     /// The warm-up's. Hosts that agree on it may differ in `small`, which then has no effect on it.
@@ -113,10 +113,13 @@ impl ModelInventory {
     pub fn check_equal(&self, run: &Self) -> Result<(), Refusal> {
         self.check_order(run)?;
         let is_small_unread = self.gradient.is_some() && self.gradient == run.gradient;
+        // A cache is left out by those hosts whose warm-up has replaced it.
+        let is_compared = |name| {
+            !is_small_unread && self.small.contains_key(name) && run.small.contains_key(name)
+        };
         let [ours, theirs] = [self, run].map(|it| {
-            BTreeMap::from_iter(
-                it.unsaved.iter().chain(it.small.iter().filter(|_| !is_small_unread)),
-            )
+            let small = it.small.iter().filter(|&(name, _)| is_compared(name));
+            BTreeMap::from_iter(it.unsaved.iter().chain(small))
         });
         let names = ours.keys().chain(theirs.keys().filter(|&it| !ours.contains_key(it)));
         let differing = names.filter(|&it| ours.get(it) != theirs.get(it));

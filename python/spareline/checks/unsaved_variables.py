@@ -213,7 +213,9 @@ class UnsavedVariables:
         """
         if not self._structure.changed():
             return []
-        children = list(chain.from_iterable(map(dict.values, self._children)))
+        # A module that is set to `None` leaves its name in the table.
+        listed = chain.from_iterable(map(dict.values, self._children))
+        children = [it for it in listed if it is not None]
         hooks = list(chain.from_iterable(map(dict.values, filter(None, self._hook_tables))))
         is_own = cache(self._search.is_own)
         own = [id(it) for it in hooks if is_own(getattr(it, "__module__", None))]
@@ -328,9 +330,12 @@ class UnsavedVariables:
         return {self._variables[i]: before[i] for i in moved if not is_same(before[i], latest[i])}
 
     def _is_harmless(self, variable: Variable, before: object) -> bool:
-        now = variable.read()
+        now, updated = variable.read(), self._state.updated.intact()
         if variable.is_contents:
-            return now is None  # The tensor is gone.
+            is_saved = any(it is not None and it is variable.tensor() for it in updated.values())
+            return is_saved or now is None  # The tensor may be gone.
+        if self._is_attribute(variable) and self._name(variable) in updated:
+            return True
         if not self._is_attribute(variable):
             holder = self._search.found.get(variable.owner or 0)
             is_saved = self._state.attributes.has_saved(holder, variable.key)

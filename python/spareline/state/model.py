@@ -46,6 +46,8 @@ class Inventory:
         self.empty_buffers: dict[str, Place] = {}
         #: The tensors that no `state_dict` has: the other buffers, and plain attributes.
         self.unsaved: dict[str, Place] = {}
+        #: The other buffers that are `None`.
+        self.empty_caches: dict[str, Place] = {}
         #: The optimizers and those that they wrap, by the prefix of their attributes' names.
         self.optimizers: dict[str, Optimizer] = {}
         for path, parameter in model.named_parameters():
@@ -59,11 +61,10 @@ class Inventory:
     def _add_tensors(self, prefix: str, module: nn.Module) -> None:
         unsaved = torch_compat.non_persistent_buffers(module)
         for key, buffer in torch_compat.own_buffers(module).items():
-            if key in unsaved:
-                continue
             if buffer is None:
-                self.empty_buffers[prefix + key] = module, key
-            else:
+                places = self.empty_caches if key in unsaved else self.empty_buffers
+                places[prefix + key] = module, key
+            elif key not in unsaved:
                 check_savable(buffer, name := plain_name(prefix + key))
                 _check_same(name, getattr(*self.buffers.get(name, (module, key))), buffer)
                 self.buffers[name] = module, key

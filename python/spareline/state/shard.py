@@ -12,7 +12,7 @@ from torch import Tensor
 from spareline import _native
 from spareline.errors import refusal
 from spareline.layout import Region, is_sharded, local, local_piece, region_of, whole, whole_shape
-from spareline.state import digest
+from spareline.state import digest, enums
 from spareline.tensors import (
     DTYPE_NAMES,
     DTYPES,
@@ -32,11 +32,14 @@ _VALUES = "spareline.values"
 _NOTES = "spareline.notes"
 # The note with each tensor's strides. A product of matrices rounds differently with others.
 _STRIDES = "strides"
+_ENUMS = "enums"
 # Safetensors reads no header over 100 MB. So large values are a tensor of bytes, which this names.
 _VALUES_TENSOR = "spareline.values_tensor"
 _HEADER_VALUES_BYTES_MAX = 8 << 20
 # In an outline, the value that describes the tensors whose bytes travel apart from the file.
-_AWAITED = "spareline.awaited"
+_AWAITED = "awaited tensors"
+# What `spareline checkpoint export` needs to know about the model.
+_EXPORT = "spareline.export"
 
 
 @dataclass
@@ -46,11 +49,16 @@ class Content:
     tensors: dict[str, Tensor] = field(default_factory=dict)
     values: dict[str, Any] = field(default_factory=dict)
     notes: dict[str, Any] = field(default_factory=dict)
+    #: Further tensors, in which hosts may differ.
+    undigested: dict[str, Tensor] = field(default_factory=dict)
+    #: What `ExportNames.note` says about the tensors.
+    export: Mapping[str, Any] | None = None
 
     def update(self, other: "Content") -> None:
         self.tensors.update(other.tensors)
         self.values.update(other.values)
         self.notes.update(other.notes)
+        self.undigested.update(other.undigested)
 
     @property
     def is_large(self) -> bool:
@@ -73,17 +81,21 @@ def view(
 
     The file also gets the `caches`, as tensors of bytes that its digest does not cover.
     """
-    copies = staging.to_host([local(tensor) for tensor in content.tensors.values()])
+    held = content.tensors | content.undigested
+    copies = staging.to_host([local(tensor) for tensor in held.values()])
     pieces = {name: _place(it, name) for name, it in content.tensors.items() if is_sharded(it)}
     tensors = [
         (
-            (name, DTYPE_NAMES[copy.dtype], _shape(content.tensors[name], name), memory(copy)),
-            digest.key_and_word_bytes(name, copy.dtype),
+            (name, DTYPE_NAMES[copy.dtype], _shape(held[name], name), memory(copy)),
+            digest.key_and_word_bytes(name, copy.dtype) if name in content.tensors else None,
         )
-        for name, copy in zip(content.tensors, copies, strict=True)
+        for name, copy in zip(held, copies, strict=True)
     ]
-    values, notes = json.dumps(content.values), json.dumps(_with_strides_noted(content))
+    values = json.dumps(content.values)
+    notes = json.dumps(_with_strides_noted(content) | {_ENUMS: enums.find(content.values)})
     metadata = {_PIECES: json.dumps(pieces), _VALUES: values, _NOTES: notes}
+    if content.export is not None:
+        metadata[_EXPORT] = json.dumps(content.export)
     if len(values) > _HEADER_VALUES_BYTES_MAX:
         # An export has the tensors of all ranks, so one name must not stand for two contents.
         name = metadata[_VALUES_TENSOR] = f"{_VALUES}.{digest.of_text(values):016x}"
@@ -101,7 +113,8 @@ def outline(content: Content, awaited: Collection[str]) -> Content:
         for name, tensor in ((name, content.tensors[name]) for name in awaited)
     ]
     rest = {name: tensor for name, tensor in content.tensors.items() if name not in awaited}
-    return Content(rest, content.values | {_AWAITED: described}, _with_strides_noted(content))
+    values = content.values | {_AWAITED: described}
+    return Content(rest, values, _with_strides_noted(content), content.undigested)
 
 
 def _with_strides_noted(content: Content) -> dict[str, Any]:
@@ -188,6 +201,7 @@ class Shard:
             )
         if _VALUES_TENSOR in metadata:
             self.values = json.loads(self.pieces.pop(metadata[_VALUES_TENSOR]).data.tobytes())
+        self.values = enums.restore(self.values, self.notes.get(_ENUMS, ()))
         nothing = np.empty(0, np.uint8)
         #: Empty unless the file is an `outline`.
         self.awaited = [
