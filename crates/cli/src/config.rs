@@ -132,12 +132,14 @@ fn check_address(address: &str) -> Result<(), Refusal> {
 }
 
 /// The spec with one key changed, as `--set KEY=VALUE` asks.
-pub fn set(spec: RunSpec, pair: &str) -> Result<RunSpec, Refusal> {
+pub fn set(mut spec: RunSpec, pair: &str) -> Result<RunSpec, Refusal> {
     let refuse = |why: &dyn ToString| {
         let cause = format!("cannot --set {pair}: {}", why.to_string().trim_end());
         Refusal::new(cause, "docs/CONFIGURATION.md lists every key of [run]")
     };
     let (key, value) = pair.split_once('=').ok_or_else(|| refuse(&"it is not KEY=VALUE"))?;
+    // A run's id may not fit into TOML's signed integers.
+    let origin = spec.origin.take();
     let mut table = toml::Table::try_from(spec).map_err(|error| refuse(&error))?;
     let (inner, key) = match key.split_once('.') {
         None => (Some(&mut table), key),
@@ -146,7 +148,7 @@ pub fn set(spec: RunSpec, pair: &str) -> Result<RunSpec, Refusal> {
     let inner = inner.ok_or_else(|| refuse(&"[run] has no such table"))?;
     // A shell has usually eaten the quotes around a string.
     inner.insert(key.into(), value.parse().unwrap_or_else(|_| value.into()));
-    table.try_into().map_err(|error| refuse(&error))
+    Ok(RunSpec { origin, ..table.try_into().map_err(|error| refuse(&error))? })
 }
 
 #[cfg(test)]
@@ -154,6 +156,14 @@ mod tests {
     use spareline_protocol::RunSpec;
 
     const REFERENCE: &str = include_str!("../../../docs/CONFIGURATION.md");
+
+    #[test]
+    fn a_key_is_set_beside_an_origin_with_any_id() {
+        let origin = serde_json::json!({"store": "store", "run": u64::MAX, "step": 1});
+        let origin = serde_json::from_value(origin).unwrap();
+        let spec = RunSpec { origin, ..RunSpec::default() };
+        assert_eq!(super::set(spec.clone(), "seed=7").unwrap(), RunSpec { seed: 7, ..spec });
+    }
 
     #[test]
     fn the_reference_has_every_key() {
