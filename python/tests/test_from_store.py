@@ -5,6 +5,7 @@ import random
 from contextlib import closing, suppress
 from copy import copy, deepcopy
 from dataclasses import replace
+from functools import partial
 from itertools import product
 
 import pytest
@@ -22,6 +23,7 @@ from spareline._native import Task
 from spareline.data.continuation import EarlierData, begin_after
 from spareline.data.loader import BatchFunction, open_source
 from spareline.data.resume_points import ResumePoints
+from spareline.training.position import Position
 from trainer_faults import start_from_store, stopping_after, use_stub
 
 
@@ -374,6 +376,15 @@ def test_a_stream_goes_on_to_the_end_of_its_epochs(stub, monkeypatch, stops_afte
     assert read(stream(3), 99) == [*range(20, 25)]
 
 
+@pytest.mark.parametrize("length", [5, 20])
+def test_a_stream_that_is_past_its_epochs_is_refused(stub, monkeypatch, length: int):
+    stream = spareline.Stream(lambda it: range(it.index, length))
+    read(stream, 99, epochs=3)
+    start_from_store(monkeypatch, stub)
+    with pytest.raises(spareline.BadInputError, match="all of its epochs"):
+        read(stream, 99, epochs=1)
+
+
 def loader(size: int = 2, *, samples: int = 50, shuffle: bool = True) -> DataLoader:
     return DataLoader(range(samples), size, shuffle=shuffle, collate_fn=list)
 
@@ -451,6 +462,7 @@ def test_a_stored_run_that_counts_from_1_reads_a_stream_with_epochs_anew(stub, m
     ("first", "other"),
     [
         (loader(shuffle=False), loader(samples=60, shuffle=False)),
+        (DataLoader(range(7, 57), 2, collate_fn=list), loader(shuffle=False)),
         (lambda it: [it.batch + 7], lambda it: [2 * it.batch, 2 * it.batch + 1]),
     ],
 )
@@ -611,6 +623,30 @@ def test_a_function_with_a_fixed_global_batch_goes_on_in_another_shape():
 
     seen = read_in_shapes((share, *run) for run in UNEVEN_RUNS)
     assert sorted(seen) == list(range(len(seen)))
+
+
+@pytest.mark.parametrize("is_global", [(True, True), (True, False), (False, True)], ids=str)
+def test_a_later_function_goes_on_in_another_shape(is_global: tuple[bool, bool]):
+    def share(size: int, is_global: bool, it: BatchId) -> list[int]:
+        return it.indices(size // it.groups if is_global else size, 9999, shuffle=False)
+
+    functions = {1: partial(share, 24, is_global[0]), 9: partial(share, 6, is_global[1])}
+    seen, earlier = [], None
+    for counts in [7, 5, 7], [3, 4], [20] * 3:
+        source = open_source(functions, points := ResumePoints())
+        position = Position()
+        source.in_step, source.current_step = position.in_step, lambda at=position: at.step
+        _, facts = source.probe(first := BatchId(0, 0, 0, 1, 1, 0))
+        own = replace(first, groups=len(counts))
+        assert earlier is None or not begin_after(earlier, source, points, own)
+        with position.in_step(9):
+            for group, count in enumerate(counts):
+                for batch in range(count):
+                    seen += source(source.place(replace(own, group=group, batch=batch)))
+        earlier = EarlierData(0, counts, dict(facts), [points])
+    assert sorted(seen) == list(range(len(seen)))
+    with pytest.raises(spareline.BadInputError, match="is not known"):
+        source.place(own).indices(5, 100)
 
 
 def test_steps_that_share_a_batch_go_on_in_another_shape(stub):

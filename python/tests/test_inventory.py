@@ -11,6 +11,7 @@ from spareline.state.state import State
 from trainer_faults import start_from_store, use_stub
 
 # Its arguments: the steps, the order of the heads, and the value of a buffer that is not saved.
+# Five steps have other data.
 HEADS = """
 import os, sys, torch, spareline
 steps, order, scale, *is_sharded = sys.argv[1:]
@@ -24,7 +25,8 @@ if is_sharded:
 else:  # No pass reads it, so it may hold anything.
     model.register_buffer("place", torch.tensor(os.getpid()), persistent=False)
 run = spareline.Run(model, torch.optim.SGD(model.parameters(), 1.0))
-for _ in run.batches(lambda batch: torch.tensor(batch.seed % 999), steps=int(steps)):
+load = lambda batch: torch.tensor(batch.seed % 999 + (steps == "5"))
+for _ in run.batches(load, steps=int(steps)):
     (model["a"].weight * model.scale - model["b"].weight * model._signs["b"][0]).sum().backward()
     run.step()
 """
@@ -48,6 +50,7 @@ def test_another_order_or_another_unsaved_buffer_is_refused(cluster: Cluster, la
     assert "in the run's order" in run("", "4 ba 1", 1)
     assert "unsaved tensors named `scale`" in run("", "4 ab 2", 1)
     assert "unsaved tensors named `_signs`" in run("", "4 ab -1", 1)
+    assert "the dataset gives other samples" in run("", "5 ab 1", 1)
     run("--new-settings", "4 ba 1", 1)
     assert len(lines(cluster.dir / "steps.jsonl")) == 2
     run("--new-settings", "4 ab 2", 0)

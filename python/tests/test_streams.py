@@ -582,3 +582,117 @@ def check(cluster: Cluster, groups: int, ranks: int, open_epoch) -> list:
         optimizer.step()
     torch.testing.assert_close(cluster.export(), dict(model.state_dict()), rtol=0, atol=0)
     return seen
+
+
+class Drawn(IterableDataset):
+    """It counts its own epochs."""
+
+    epoch = 0
+
+    def __iter__(self):
+        self.epoch += 1
+        return iter(random.Random(self.epoch).sample(range(9999), 12))
+
+
+class DrawnWithState(IterableDataset):
+    epoch = place = 0
+
+    def __iter__(self):
+        for sample in random.Random(self.epoch).sample(range(9999), 12)[self.place :]:
+            self.place += 1
+            yield sample
+        self.epoch, self.place = self.epoch + 1, 0
+
+    def state_dict(self):
+        return {"epoch": self.epoch, "place": self.place}
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
+
+@pytest.mark.parametrize("kind", [Drawn, DrawnWithState])
+def test_a_dataset_keeps_its_own_count_of_epochs_also_after_a_seek(kind: type):
+    dataset = kind()
+    plain = [sample for _ in range(10) for sample in dataset]
+    first = Host(kind(), groups=2)
+    assert [it for step in first.train(40) for it in step] == plain[:80]
+    second = Host(kind(), 2, first)
+    assert [second.load(1, batch) for batch in range(40, 60)] == plain[81::2]
+
+
+class KeepsItsSeek(DrawnWithState):
+    start = 0
+
+    def __iter__(self):
+        for place in range(self.start + 1, 13):
+            self.place = place
+            yield place
+
+    def load_state_dict(self, state):
+        self.start = state["place"]
+
+
+def test_a_seek_does_not_shorten_later_epochs():
+    (first := Host(KeepsItsSeek(), groups=1)).train(22)
+    second = Host(KeepsItsSeek(), 1, first)
+    assert [second.load(0, batch) for batch in range(22, 26)] == [11, 12, 1, 2]
+
+
+def test_a_count_of_epochs_in_persistent_workers_is_refused():
+    with pytest.raises(BadInputError, match=r"(?s)would repeat the first.*set_epoch"):
+        Host(DataLoader(Drawn(), num_workers=1, persistent_workers=True), groups=1)
+
+
+def test_shards_agree_on_a_shuffle_that_they_reach_at_different_times():
+    def build(shard: StreamShard):
+        for corpus in count():
+            files = random.sample(range(8 * corpus, 8 * corpus + 8), 8)
+            for file in files[shard.index :: shard.count]:
+                yield from ((file, part, torch.rand(()).item()) for part in range(1 + file % 3))
+
+    first = Host(Stream(build), groups=2)
+    batches = first.train(45)
+    begun = [file for step in batches for file, part, _ in step if part == 0 and file < 32]
+    assert sorted(begun) == list(range(32))
+    assert len({step[0][2] for step in batches}) == 45
+    assert Host(Stream(build), 2, first).load(1, 44) == batches[44][1]
+
+
+def test_an_epoch_that_an_earlier_version_began_keeps_its_random_numbers(monkeypatch):
+    def build(shard: StreamShard):
+        return ((shard.index, it % 3 or random.random()) for it in count())
+
+    with monkeypatch.context() as patch:
+        never_counted = property(lambda _: None, lambda *_: None)
+        patch.setattr("spareline.data.draws.Draws.counts", never_counted, raising=False)
+        batches = (first := Host(Stream(build), groups=1)).train(25)
+    assert Host(Stream(build), 1, first).load(0, 24) == batches[24][0]
+
+
+def test_a_stream_sees_what_updates_do_to_the_state():
+    class Staged(IterableDataset):
+        def __iter__(self):
+            return ((it, self.curriculum["stage"]) for it in count())
+
+    dataset, curriculum = Staged(), {"stage": 0}
+    dataset.curriculum = curriculum
+    source = open_source(dataset, ResumePoints(), state=[curriculum])
+    for curriculum["stage"] in range(2):
+        assert source(BatchId(0, curriculum["stage"], 0, 1, 1, 0))[1] == curriculum["stage"]
+
+
+def test_a_state_that_only_the_datasets_own_loader_can_read_is_left_alone():
+    class Counted(RandomOrder):
+        def state_dict(self, samples: int): ...
+        def load_state_dict(self, state): ...
+
+    class Resumable(DataLoader):
+        def state_dict(self):
+            return {"epoch": 0}
+
+        def load_state_dict(self, state):
+            self.epoch = state["epoch"]
+
+    expected = Host(RandomOrder(), groups=2).train(2)
+    for kind in DataLoader, Resumable:
+        assert Host(kind(Counted(), batch_size=None), groups=2).train(2) == expected

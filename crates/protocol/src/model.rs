@@ -94,6 +94,9 @@ pub struct ModelInventory {
     /// The warm-up's. Hosts that agree on it may differ in `small`, which then has no effect on it.
     #[serde(default)]
     pub gradient: Option<u64>,
+    /// A few pieces of the training data. One must agree, since a sample may have been repaired.
+    #[serde(default)]
+    pub samples: Vec<u64>,
 }
 
 impl ModelInventory {
@@ -112,6 +115,15 @@ impl ModelInventory {
     /// Refuses a host that would train another model than the run's.
     pub fn check_equal(&self, run: &Self) -> Result<(), Refusal> {
         self.check_order(run)?;
+        let has_samples = !self.samples.is_empty() && !run.samples.is_empty();
+        if has_samples && !self.samples.iter().any(|it| run.samples.contains(it)) {
+            return Err(Refusal::new(
+                "the dataset gives other samples on this host than in the run",
+                "give every process the same data, and seed what it draws as it is built; for \
+                 other data, start a new run with --from-store and --weights-only; to prepare the \
+                 same data in another way, stop the run and resume it with --new-settings",
+            ));
+        }
         let is_small_unread = self.gradient.is_some() && self.gradient == run.gradient;
         // A cache is left out by those hosts whose warm-up has replaced it.
         let is_compared = |name| {

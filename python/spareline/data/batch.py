@@ -8,7 +8,7 @@ any group's part.
 import operator
 import random
 from bisect import bisect_right
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import cache
@@ -99,10 +99,24 @@ class Redealing(NamedTuple):
     used: tuple[int, ...]
     #: Where each shard's count began, if a resize has dealt its batches out by that count.
     begun: tuple[int, ...] = ()
+    #: Each size that we ask for, with the earlier run's. `first` counts in the first of them.
+    sizes: tuple[tuple[int, int], ...] = ()
+
+    def their_size(self, ours: int) -> int:
+        if self.sizes and ours and ours not in dict(self.sizes):
+            raise refusal(
+                f"indices() is asked for the size {ours}, but --from-store has changed the batch "
+                "size, and what the earlier run would have asked for here is not known",
+                "give each dataset a batch function of its own, as in {1: load_web, 5000: "
+                "load_books}, or keep the earlier run's shape and batch size",
+                halts_run=True,
+            )
+        return dict(self.sizes).get(ours, self.size or ours)
 
     def positions(self, ours: list[int], our_size: int) -> list[int]:
         """Where in the earlier run's order the samples at these positions of ours are."""
-        size, first = (self.size, self.first) if self.size else (our_size, self.first * our_size)
+        unit = self.sizes[0][0] if self.sizes else our_size if self.size else 1
+        size, first = self.their_size(our_size), self.first * our_size // (unit or 1)
         used = np.array(self.used)
 
         @cache
@@ -191,7 +205,7 @@ class BatchId:
         if sizes.is_constant:
             positions = list(range(self._position * size, (self._position + 1) * size))
             for redealing in reversed(self.redealings):
-                positions, size = redealing.positions(positions, size), redealing.size or size
+                positions, size = redealing.positions(positions, size), redealing.their_size(size)
         elif any(it.size for it in self.redealings):
             raise refusal(
                 "indices() was given a schedule, but --from-store has changed the batch size",
@@ -237,13 +251,24 @@ def made_distinct(seed: int, position: int, *series: object) -> int:
     return seed >> 32 << 32 | _permute(place, 1 << 32, derive_seed(*series, cycle))
 
 
-def seed_everything(seed: int) -> None:
+def _seed_torch(seed: int) -> None:
     # torch.manual_seed would record a stack trace for every kind of device that is not in use.
     torch.default_generator.manual_seed(seed)
     if torch.cuda.is_initialized():
         torch.cuda.manual_seed_all(seed)
-    random.seed(seed)
-    np.random.seed(seed % (1 << 32))
+
+
+#: One for each global generator.
+SEEDERS: tuple[Callable[[int], None], ...] = (
+    _seed_torch,
+    random.seed,
+    lambda seed: np.random.seed(seed % (1 << 32)),
+)
+
+
+def seed_everything(seed: int) -> None:
+    for seeder in SEEDERS:
+        seeder(seed)
 
 
 def _permute(index: int, count: int, key: int) -> int:

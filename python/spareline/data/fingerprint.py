@@ -1,10 +1,10 @@
 """Compares batches of any structure, to check that a source of data can repeat a batch."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import fields, is_dataclass
 from hashlib import blake2b
 from itertools import islice
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -41,6 +41,17 @@ def checksum(batch: object, earlier: str = "") -> str:
     return blake2b(text.encode(), digest_size=8).hexdigest()
 
 
+def rough_digest(batch: object) -> int | None:
+    """Two machines agree on it even if they round differently, or have the files in other folders.
+
+    `None` if the batch has nothing to compare.
+    """
+    found = dict(_leaves(batch, "batch", _DEPTH_MAX, _roughly))
+    arrays = [it for it in found.values() if it.shape]
+    text = repr(sorted(map(repr, arrays or found.values())))
+    return int.from_bytes(blake2b(text.encode(), digest_size=8).digest()) if found else None
+
+
 def tensors_of(
     value: object, path: str = "batch", depth: int = _DEPTH_MAX
 ) -> Iterator[tuple[str, Tensor]]:
@@ -70,21 +81,33 @@ def describe_size(leaves: Mapping[str, Leaf]) -> str:
     return f"{len(leaves)} values, beginning with tensors of the shapes {shapes[:4]}"
 
 
-def _leaves(value: object, path: str, depth: int) -> Iterator[tuple[str, Leaf]]:
+def _exactly(array: Any) -> str:
+    data = memory(local(array).cpu()).data if isinstance(array, Tensor) else array.tobytes()
+    return blake2b(data).hexdigest()
+
+
+def _roughly(array: Any) -> str:
+    if isinstance(array, Tensor) and array.is_floating_point():
+        array = local(array).detach().cpu().double().numpy()
+    if isinstance(array, np.ndarray) and array.dtype.kind == "f":
+        return f"{np.abs(array).sum(dtype=np.float64):.2e}"
+    return _exactly(array)
+
+
+def _leaves(
+    value: object, path: str, depth: int, describe: Callable[[Any], str] = _exactly
+) -> Iterator[tuple[str, Leaf]]:
     if isinstance(value, Tensor):
         if value.layout == torch.strided and not value.is_nested and not value.is_meta:
-            yield (
-                path,
-                Leaf(tuple(value.shape), blake2b(memory(local(value).cpu()).data).hexdigest()),
-            )
+            yield path, Leaf(tuple(value.shape), describe(value))
     elif isinstance(value, np.ndarray) and not value.dtype.hasobject:
-        yield path, Leaf(value.shape, blake2b(value.tobytes()).hexdigest())
+        yield path, Leaf(value.shape, describe(value))
     elif isinstance(value, int | float | str | bytes | np.generic):
         yield path, Leaf(None, repr(value))
     elif depth > 0:
         for key, item in items_of(value):
             with unless_unreadable:
-                yield from _leaves(item, f"{path}[{key!r}]", depth - 1)
+                yield from _leaves(item, f"{path}[{key!r}]", depth - 1, describe)
 
 
 def items_of(value: object) -> list[tuple[object, object]]:

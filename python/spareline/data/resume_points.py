@@ -47,6 +47,10 @@ class ResumePoint:
     checked_until: int
     #: What `save_state` gave. Empty if the loader has no usable state.
     state: bytes
+    #: The epoch in which the dataset was new, if that was an earlier one.
+    since: int | None = None
+    #: `Draws.counts`.
+    draws: Sequence[int] | None = None
 
     @property
     def is_direct(self) -> bool:
@@ -110,6 +114,8 @@ class Reading(NamedTuple):
     has_distinct_seeds: bool = True
     #: Of a batch function: the number of the batch that its warm-up has had, and its checksum.
     first_batch: tuple[int, str] | None = None
+    #: Of a loader: its `Source.samples`.
+    samples: Sequence[int] = ()
 
     def microbatches_until(self, batch: int) -> Sizes | None:
         if (noted := self.microbatches) is None:
@@ -128,11 +134,15 @@ class Continuation(NamedTuple):
     redealings: tuple[Redealing, ...] = ()
 
     def encode(self) -> list[Any]:
-        return [*self[:3], *([*it[:2], list(it.used), list(it.begun)] for it in self.redealings)]
+        each = ([*it[:2], *map(list, [it.used, it.begun, *it.sizes])] for it in self.redealings)
+        return [*self[:3], *each]
 
     @classmethod
     def decode(cls, values: list[Any]) -> "Continuation":
-        redealings = (Redealing(it[0], it[1], tuple(it[2]), tuple(it[3])) for it in values[3:])
+        redealings = (
+            Redealing(first, size, tuple(used), tuple(begun), tuple(map(tuple, sizes)))
+            for first, size, used, begun, *sizes in values[3:]
+        )
         return cls(values[0], values[1], values[2], tuple(redealings))
 
 

@@ -6,8 +6,9 @@ from dataclasses import replace
 from typing import Any
 
 from spareline._native import BadInputError
-from spareline.data.batch import derive_seed, made_distinct, seed_everything
+from spareline.data.batch import derive_seed, seed_everything
 from spareline.data.dead_workers import WorkerWatch
+from spareline.data.draws import Draws
 from spareline.data.fingerprint import checksum
 from spareline.data.hugging_face import unshared_positions
 from spareline.data.private import PrivateBatches
@@ -27,7 +28,7 @@ class ShardReader:
     def __init__(
         self, stream: Stream, shard: StreamShard, start: ResumePoint | None = None
     ) -> None:
-        """Begins at `start`: by its state if it has one, or else by reading its epoch up to it."""
+        """Begins at `start`: by its state if it has one, or else by reading up to it."""
         self._stream = stream
         self.shard = shard if start is None else replace(shard, epoch=start.epoch)
         #: The number of the batch that `read` gives next.
@@ -37,10 +38,22 @@ class ShardReader:
         self._loader: OpenLoader | None = None
         self._iterator: Iterator[Any] = iter(())
         self._offset = 0
+        self._since: int | None = None
+        self._workers, self._draws = WorkerWatch(), Draws(self.shard)
         #: The epoch in which the latest batch began.
         self._batch_epoch = self.shard.epoch
         self._private = PrivateBatches(owns_shared_memory=True)
-        self._open(start)
+        if start is None or start.since is None:
+            self._open(start)
+            return
+        self.shard = replace(shard, epoch=start.since)
+        self._open(None)
+        while self._loader is not None and (self.shard.epoch, self._offset) < (
+            start.epoch,
+            start.offset,
+        ):
+            if self._read_any() is _END:
+                self._next_epoch()
 
     @property
     def has_all_shards(self) -> bool:
@@ -86,7 +99,15 @@ class ShardReader:
                 _log.warning("the loader's state cannot be used for seeking: %s", error)
         shard = self.shard
         return ResumePoint(
-            self.batch, shard.epoch, self._offset, shard.count, "", self.batch, state
+            self.batch,
+            shard.epoch,
+            self._offset,
+            shard.count,
+            "",
+            self.batch,
+            state,
+            self._since,
+            self._draws.counts,
         )
 
     def extend(self, point: ResumePoint, batch: object) -> ResumePoint:
@@ -97,6 +118,7 @@ class ShardReader:
         """
         if point.checked_until == point.batch and self._batch_epoch != point.epoch:
             point = replace(point, epoch=self._batch_epoch, offset=0, state=b"")
+            point = replace(point, since=self._since, draws=Draws(self.shard).counts)
         return replace(point, checksum=checksum(batch, point.checksum), checked_until=self.batch)
 
     def matches(self, point: ResumePoint) -> bool:
@@ -125,14 +147,20 @@ class ShardReader:
                 return batch
 
     def _read_any(self) -> Any:
-        self._seed(self._offset)
-        with workers_die_with_parent(), unshared_positions(), self._workers.loading():
+        with (
+            self._draws.reading(self._offset),
+            workers_die_with_parent(),
+            unshared_positions(),
+            self._workers.loading(),
+        ):
             batch = next(self._iterator, _END)
         self._offset += batch is not _END
         return batch
 
     def _next_epoch(self) -> None:
-        shard, epochs = self.shard, self._stream.epochs
+        shard, epochs, used = self.shard, self._stream.epochs, self._loader
+        if self._offset == 0 and self._since is not None:
+            return self._open(None)  # The dataset can be read only once.
         if self._offset <= (shard.index if self.has_all_shards else 0):
             raise refusal(
                 f"shard {shard.index} of {shard.count} has no batch in epoch {shard.epoch}",
@@ -140,27 +168,25 @@ class ShardReader:
                 "iterator for each epoch",
             )
         self.close()
-        if shard.epoch + 1 != epochs:
+        if epochs is None or shard.epoch + 1 < epochs:
             self.shard = replace(shard, epoch=shard.epoch + 1)
-            self._open(None)
+            self._open(None, used and self._stream.lasting(used))
 
-    def _open(self, start: ResumePoint | None) -> None:
-        self._seed("open")
-        self._workers = WorkerWatch()
+    def _open(self, start: ResumePoint | None, lasting: object = None) -> None:
+        """`lasting` is the dataset of the epoch before."""
+        shard = self.shard
+        seed_everything(derive_seed(shard.run_seed, shard.epoch, "open", "stream"))
+        self._workers, self._draws = WorkerWatch(), Draws(shard)
+        if lasting is None or self._since is None:
+            self._since = None if lasting is None else shard.epoch - 1
         with workers_die_with_parent(), unshared_positions():
-            self._loader, self._offset = self._stream.open(self.shard), 0
+            self._loader, self._offset = self._stream.open(shard, lasting), 0
             if start is not None and start.state and self._loader.stateful is not None:
                 self._loader.stateful.load_state_dict(load_state(start.state))
                 self._offset = start.offset
             self._iterator = iter(self._loader.batches)
+        if start is not None and (start.draws is None or self._offset):
+            self._draws.counts = start.draws
         while start is not None and self._offset < start.offset:
             if self._read_any() is _END:
                 break
-
-    def _seed(self, place: int | str) -> None:
-        # All shards get the same seeds, so that they agree on a shuffle made before the split.
-        shard = self.shard
-        seed = derive_seed(shard.run_seed, shard.epoch, place, "stream")
-        if shard.has_distinct_seeds and isinstance(place, int):
-            seed = made_distinct(seed, place, shard.run_seed, shard.epoch, "stream")
-        seed_everything(seed)

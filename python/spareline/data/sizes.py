@@ -90,6 +90,11 @@ class SizeHistory:
     def is_asked_by(self, asker: Asker) -> bool:
         return any(it == asker for it, _ in (*self._first, *self._used))
 
+    def asked_by(self, asker: Asker) -> list[int]:
+        """The constant sizes that it has had in the run's passes."""
+        found = (it for key, (sizes, _) in self._used.items() if key[0] == asker for it in sizes)
+        return sorted({it.at(0) for it in found if it.is_constant})
+
     def saved(self) -> list[Any]:
         used = self._used.items()
         return [[*key, sorted(it.changes for it in sizes), last] for key, (sizes, last) in used]

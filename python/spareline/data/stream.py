@@ -1,10 +1,12 @@
 """Data that can only be read in order, and how it is split among the data-parallel ranks."""
 
 import copy
+import inspect
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import islice
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -12,12 +14,14 @@ from typing import Any, NamedTuple
 from torch.utils.data import DataLoader, IterableDataset
 
 from spareline import torch_compat
-from spareline.data.batch import Sizes, derive_seed, made_distinct
+from spareline.data.batch import Sizes, derive_seed, made_distinct, seed_everything
+from spareline.data.fingerprint import checksum
 from spareline.errors import refusal
 
 # These bound the search through a loader's objects, which may hold all of its samples.
 _OBJECTS_MAX = 20_000
 _ITEMS_MAX = 256
+_PROBED_SAMPLES = 8
 
 USE_A_FACTORY = (
     "pass spareline.Stream(build), where build(shard) returns a new loader over part "
@@ -100,6 +104,7 @@ class Stream:
             raise refusal(f"Spareline cannot split a {type(source).__name__}", USE_A_FACTORY)
         self._source = source
         self.epochs = epochs
+        self.uncopied: list[object] = []
         self.microbatches, self.together = microbatches, together
 
     @property
@@ -111,10 +116,10 @@ class Stream:
     def is_split_by_spareline(self) -> bool:
         return isinstance(self._source, DataLoader)
 
-    def open(self, shard: StreamShard) -> OpenLoader:
+    def open(self, shard: StreamShard, lasting: object = None) -> OpenLoader:
         loader: Any
         if isinstance(self._source, DataLoader):
-            loader, has_all_shards = _split(self._source, shard)
+            loader, has_all_shards = _split(self._source, shard, lasting, self.uncopied)
         else:
             loader, has_all_shards = self._source(shard), False
         if not getattr(loader, "in_order", True):
@@ -125,12 +130,54 @@ class Stream:
         stateful = None if _has_lossy_shuffle(loader) else _stateful_part(loader)
         return OpenLoader(loader, stateful, has_all_shards)
 
+    def lasting(self, used: OpenLoader) -> object:
+        """Its dataset, if the next epoch is to read that very one, as in plain PyTorch."""
+        loader: Any = used.batches
+        if not used.has_all_shards or loader.num_workers:
+            return None
+        return None if _is_stateful(loader.dataset) and self._may_keep_a_seek else loader.dataset
+
+    @cached_property
+    def _may_keep_a_seek(self) -> bool:
+        """Whether the dataset begins at a loaded state more than once, and so in later epochs."""
+        template: Any = self._source
+        first, second = (_deep_copy(template.dataset, self.uncopied) for _ in range(2))
+        _first_samples(first)
+        second.load_state_dict(first.state_dict())
+        return _first_samples(second) == _first_samples(second)
+
+    def check_epochs_are_apart(self) -> None:
+        """Refuses a dataset that relies on persistent workers to count the calls of `__iter__`."""
+        loader: Any = self._source
+        if self.epochs == 1 or not getattr(loader, "persistent_workers", False):
+            return
+        if hasattr(loader.dataset, "set_epoch") or _is_stateful(loader.dataset):
+            return
+        try:
+            dataset = _deep_copy(loader.dataset, self.uncopied)
+            is_repeated = _first_samples(dataset) == _first_samples(dataset)
+        except Exception:
+            return  # It may need a worker.
+        if not is_repeated:
+            raise refusal(
+                f"the {type(dataset).__name__} gives other samples when it is read again, but each "
+                "epoch has new workers, and so would repeat the first",
+                "give it a set_epoch(epoch), and choose the samples by that",
+            )
+
 
 def is_streaming_loader(source: object) -> bool:
     return isinstance(source, DataLoader) and isinstance(source.dataset, IterableDataset)
 
 
-def _split(template: DataLoader[Any], shard: StreamShard) -> tuple[DataLoader[Any], bool]:
+def _first_samples(dataset: Iterable[Any]) -> str:
+    seed_everything(0)
+    return checksum(list(islice(dataset, _PROBED_SAMPLES)))
+
+
+def _split(
+    template: DataLoader[Any], shard: StreamShard, lasting: object, uncopied: Iterable[object]
+) -> tuple[DataLoader[Any], bool]:
     """A copy of the user's loader, which is itself never read and so stays at its beginning."""
     dataset: Any = template.dataset
     # Whoever has such a dataset has imported the package.
@@ -138,16 +185,18 @@ def _split(template: DataLoader[Any], shard: StreamShard) -> tuple[DataLoader[An
     is_hugging_face = datasets is not None and isinstance(dataset, datasets.IterableDataset)
     if is_hugging_face:
         dataset = _split_hugging_face(dataset, shard)
+    elif lasting is not None:
+        dataset = lasting
     else:
         # Workers iterate over their own copies, and leave this one as it is.
-        dataset = copy.copy(dataset) if template.num_workers else _deep_copy(dataset)
+        dataset = copy.copy(dataset) if template.num_workers else _deep_copy(dataset, uncopied)
     if hasattr(dataset, "set_epoch"):
         dataset.set_epoch(shard.epoch)
     loader = copy.copy(template)
     # Without a generator, the loader seeds its workers from the global one, which Spareline seeds.
     vars(loader).update(dataset=dataset, generator=None)
     torch_compat.forget_iterator(loader)
-    if _is_stateful(loader):
+    if any(it.__module__.startswith("torchdata.") for it in type(loader).__mro__):
         loader.load_state_dict({})  # type: ignore[attr-defined]
     return loader, not is_hugging_face
 
@@ -163,9 +212,10 @@ def _split_hugging_face(dataset: Any, shard: StreamShard) -> Any:
     return split_dataset_by_node(dataset, rank=shard.index, world_size=shard.count)
 
 
-def _deep_copy(dataset: object) -> Any:
+def _deep_copy(dataset: object, uncopied: Iterable[object]) -> Any:
+    """The copy must see what updates do to the script's `state`."""
     try:
-        return copy.deepcopy(dataset)
+        return copy.deepcopy(dataset, {id(it): it for it in uncopied})
     except (TypeError, copy.Error) as error:
         raise refusal(
             f"the {type(dataset).__name__} cannot be copied in order to read it again: {error}",
@@ -204,5 +254,12 @@ def _has_lossy_shuffle(loader: object) -> bool:
     return False
 
 
-def _is_stateful(value: object) -> bool:
-    return hasattr(value, "state_dict") and hasattr(value, "load_state_dict")
+def _is_stateful(value: Any) -> bool:
+    """litdata's dataset has a `state_dict` that only its own loader can call."""
+    try:
+        inspect.signature(value.state_dict).bind()
+    except (AttributeError, TypeError):
+        return False
+    except ValueError:  # It is native code.
+        pass
+    return hasattr(value, "load_state_dict")

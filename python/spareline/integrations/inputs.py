@@ -5,41 +5,19 @@ and a host that joins has missed the hooks. Loading may keep caches and counts, 
 compared only across code that loads no training batch.
 """
 
-import logging
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from functools import partial
-from itertools import islice
-from types import CodeType, FunctionType, MethodType, ModuleType
-from typing import Any
 
-import numpy as np
-from torch import Tensor, nn
-
-from spareline import Run, heuristics
-from spareline.checks.variables import MISSING, SCALARS, Mark, is_same
+from spareline import Run
+from spareline.checks.data_values import DataSearch, Read, changed_name, differences, read_all
 from spareline.errors import refusal
-from spareline.heuristics import Check, unless_unreadable
+from spareline.heuristics import Check
 from spareline.integrations.batches import TrainingData
-from spareline.script import is_scripts_own
-from spareline.state.attributes import SET_BY_SAVING
-
-_DEPTH = 6
-_ITEMS_MAX = 32
-_PLACES_MAX = 512
-_LOADING = ("__getitem__", "__getitems__", "__iter__", "__next__", "__len__", "__call__", "forward")
-# What `set_epoch`, `set_format` and `set_transform` change in a Hugging Face dataset.
-_PRIVATE_SETTINGS = ("_epoch", "_format_type", "_format_kwargs", "_format_columns")
-# Hooks and saves change these all the time, and loading reads little of them.
-_TRAINERS = {"Trainer", "TrainerState", "LightningModule", "LightningDataModule"}
-_CONFIGS = {"PreTrainedConfig", "GenerationConfig"}
-
-_Read = Callable[[], object]
-_Places = dict[str, _Read]
 
 
 class Inputs:
-    def __init__(self, run: Run, data: TrainingData, settings: Mapping[str, _Read]) -> None:
+    def __init__(self, run: Run, data: TrainingData, settings: Mapping[str, Read]) -> None:
         """`settings` reads each setting of the trainer that must not change."""
         self._run, self._settings = run, dict(settings)
         for loader in data, data.given:
@@ -47,8 +25,8 @@ class Inputs:
                 key = f"{type(loader).__name__}.{name}"
                 self._settings[key] = partial(getattr, loader, name)
         roots = {"dataset": data.dataset, "collate_fn": data.collate_fn}
-        self._places = _Search(roots).places | self._settings
-        self._seen = _read(self._places)
+        self._places = DataSearch(roots).places | self._settings
+        self._seen = read_all(self._places)
         self._expected = dict(self._seen)
         self._is_loading = True
 
@@ -69,24 +47,24 @@ class Inputs:
             self._switch(outer)
 
     def check(self) -> None:
-        self._compare(_read(self._places))
+        self._compare(read_all(self._places))
 
     def _switch(self, is_loading: bool) -> bool:
-        before, self._seen = self._seen, _read(self._places)
+        before, self._seen = self._seen, read_all(self._places)
         was_loading, self._is_loading = self._is_loading, is_loading
         if was_loading:
-            self._expected |= _differences(before, self._seen)
+            self._expected |= differences(before, self._seen)
         return was_loading
 
     def _compare(self, values: dict[str, object]) -> None:
         with self._run.adapter.halting():
-            for name, now in _differences(self._expected, values).items():
+            for name, now in differences(self._expected, values).items():
                 if name in self._settings:
                     raise refusal(
                         f"a hook changed `{name}`, which Spareline reads only once",
                         "set it before training, or stop the run and start it with another value",
                     )
-                if changed := _changed_name(name, self._expected.get(name), now):
+                if changed := changed_name(name, self._expected.get(name), now):
                     Check.HIDDEN_STATE.refuse(
                         f"a hook changed `{changed}` of the training data, which the loader's "
                         "workers, batches that are loaded ahead and a new host would miss",
@@ -95,146 +73,3 @@ class Inputs:
                         "training step; if no sample depends on the value, call "
                         f'spareline.host_local("{changed.rpartition(".")[2]}")',
                     )
-
-
-class _Search:
-    """All settings of the data's objects. Of a trainer or a model, those that loading names."""
-
-    def __init__(self, roots: Mapping[str, object]) -> None:
-        self.places: _Places = {}
-        self._names: set[str] = set()
-        self._seen: set[int] = set()
-        self._left = [(name, value, _DEPTH) for name, value in roots.items()]
-        while self._left and len(self.places) < _PLACES_MAX:
-            path, value, depth = self._left.pop(0)
-            if depth and id(value) not in self._seen and not isinstance(value, SCALARS):
-                self._seen.add(id(value))
-                with unless_unreadable:
-                    for name, read in self._inside(value):
-                        inner = f"{path}.{name}" if name.isidentifier() else path + name
-                        # A property may make a new object each time.
-                        if is_same(first := read(), read()):
-                            self.places[inner] = read
-                        self._left.append((inner, first, depth - 1))
-
-    def _inside(self, value: Any) -> Iterator[tuple[str, _Read]]:
-        if isinstance(value, type | ModuleType | logging.Logger):
-            return
-        if isinstance(value, Tensor | np.ndarray):
-            yield "[...]", partial(_first_elements, value)
-        elif isinstance(value, dict):  # Other keys may be those of a cache.
-            for key in islice(value, _ITEMS_MAX):
-                yield f"[{key!r}]", partial(value.get, key, MISSING)
-        elif isinstance(value, list | tuple):
-            if value:
-                yield "[:]", partial(_first_items, value)
-            # A longer one has samples, and not transforms.
-            for index in range(len(value) if len(value) <= _ITEMS_MAX else 0):
-                if not isinstance(item := value[index], SCALARS):
-                    yield f"[{index}]", partial(_itself, item)
-        elif isinstance(value, partial):
-            yield from _attributes(value, ["func", "args", "keywords"])
-        elif isinstance(value, MethodType):
-            yield from self._in_code(value.__func__, type(value.__self__))
-            yield "self", partial(_itself, value.__self__)
-        elif isinstance(value, FunctionType):
-            yield from self._in_code(value, None)
-        elif _is_of(value, _TRAINERS | _CONFIGS) or _is_trained(value):
-            names = self._names - SET_BY_SAVING if _is_of(value, _CONFIGS) else self._names
-            yield from _attributes(value, [it for it in sorted(names) if hasattr(value, it)])
-        else:
-            yield from self._in_object(value)
-
-    def _in_object(self, value: Any) -> Iterator[tuple[str, _Read]]:
-        own = [it for it in type(value).__mro__ if is_scripts_own(it.__module__)]
-        for name in _LOADING:
-            yield from self._in_code(getattr(type(value), name, None), type(value))
-        names = {*vars(value), *(k for it in own for k in vars(it) if k in self._names)}
-        names = {it for it in names if not hasattr(getattr(type(value), it, None), "__get__")}
-        names = {it for it in names if it[0] != "_" or it in self._names or it in _PRIVATE_SETTINGS}
-        if isinstance(value, nn.Module):
-            names = (names - {"training"}) | dict(value.named_children()).keys()
-        yield from _attributes(value, sorted(names))
-        if own:
-            yield "[vars]", partial(_names_of, value, frozenset(self._names))
-
-    def _in_code(self, function: Any, kind: Any) -> Iterator[tuple[str, _Read]]:
-        """The variables of one of the script's functions, and of the methods that it names."""
-        function = getattr(function, "fget", function)
-        if not isinstance(function, FunctionType) or not is_scripts_own(function.__module__):
-            return
-        if id(code := function.__code__) in self._seen:
-            return
-        self._seen.add(id(code))
-        self._names |= (names := _names_in(code))
-        for name in sorted(names):
-            yield from self._in_code(getattr(kind, name, None), kind)
-            if name in function.__globals__:
-                yield name, partial(function.__globals__.get, name, MISSING)
-        for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
-            yield name, partial(getattr, cell, "cell_contents")
-
-
-def _is_of(value: object, kinds: set[str]) -> bool:
-    return any(base.__name__ in kinds for base in type(value).__mro__)
-
-
-def _is_trained(value: object) -> bool:
-    return isinstance(value, nn.Module) and any(it.requires_grad for it in value.parameters())
-
-
-def _attributes(owner: object, names: Iterable[str]) -> Iterator[tuple[str, _Read]]:
-    return ((name, partial(getattr, owner, name, MISSING)) for name in names)
-
-
-def _names_in(code: CodeType) -> set[str]:
-    inner = (_names_in(it) for it in code.co_consts if isinstance(it, CodeType))
-    texts = (it for it in code.co_consts if isinstance(it, str) and it.isidentifier())
-    return {*code.co_names, *texts}.union(*inner)
-
-
-def _names_of(owner: object, read: frozenset[str]) -> Mark:
-    """A hook may set an attribute that loading asks for with `getattr`."""
-    return Mark(sorted(read & vars(owner).keys()))
-
-
-def _first_items(items: list[Any] | tuple[Any, ...]) -> Mark:
-    return Mark([len(items), *(it if type(it) in SCALARS else id(it) for it in items[:_ITEMS_MAX])])
-
-
-def _first_elements(array: Any) -> str | None:
-    if isinstance(array, Tensor):
-        is_plain = type(array) is Tensor and array.is_cpu and not array.is_sparse
-        return repr(array.view(-1)[:_ITEMS_MAX].tolist()) if is_plain else None
-    return repr(array.flat[:_ITEMS_MAX].tolist())
-
-
-def _itself(value: object) -> object:
-    return value
-
-
-def _read(places: _Places) -> dict[str, object]:
-    values = {}
-    for name, read in places.items():
-        with suppress(Exception):
-            values[name] = read()
-    return values
-
-
-def _differences(before: dict[str, object], now: dict[str, object]) -> dict[str, object]:
-    return {k: v for k, v in now.items() if (old := before.get(k)) is not v and not is_same(old, v)}
-
-
-def _changed_name(path: str, before: Any, now: Any) -> str | None:
-    """`None` if a hook that has loaded a sample explains the change, or the script has."""
-    if path.endswith("[vars]"):
-        return None if not (new := set(now) ^ set(before)) else _unless_local(path[:-6], min(new))
-    if path.endswith("]") and (now is MISSING or before is MISSING):  # A cache has been emptied.
-        return None
-    is_setting = isinstance(now, (*SCALARS, list, tuple, Mark)) or callable(now)
-    return _unless_local(path) if is_setting or before is not None else None
-
-
-def _unless_local(*parts: str) -> str | None:
-    names = [it.partition("[")[0] for it in ".".join(parts).split(".")]
-    return ".".join(names) if heuristics.host_locals.isdisjoint(names) else None

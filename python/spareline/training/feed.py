@@ -12,9 +12,16 @@ from torch.utils.data import DataLoader, IterableDataset
 
 from spareline import job, launcher, world
 from spareline._native import Done, SparelineError, Task
+from spareline.checks.data_values import DataWatch
 from spareline.data import lending, outage, resume_points, returning
 from spareline.data.batch import BatchId
-from spareline.data.loader import BatchFunction, Load, open_source, without_batch_sampler
+from spareline.data.loader import (
+    BatchFunction,
+    BatchLoader,
+    Load,
+    open_source,
+    without_batch_sampler,
+)
 from spareline.data.microbatches import OR_CONSTANT, DealtMicrobatches, Piece
 from spareline.data.private import copy_of
 from spareline.data.rebuilding import deep_copy
@@ -75,7 +82,9 @@ class Feed:
     def open(self, data: Data, steps: int | None, epochs: int | None) -> None:
         """Also finds the run's last step. A stream finds the end of its epochs by reading."""
         trainer, data = self._trainer, without_batch_sampler(data)
-        source = open_source(data, trainer.state.resume_points, epochs)
+        source = open_source(
+            data, trainer.state.resume_points, epochs, trainer.state.extras.objects()
+        )
         self.source, trainer.seed.source, self._is_open = source, source, True
         if isinstance(source, StreamSource):
             self.stream = source
@@ -83,6 +92,8 @@ class Feed:
             trainer.floats.of_stream = resume_points.floats_for(summed_bytes)
         elif isinstance(source, BatchFunction):
             source.in_step, source.current_step = self._position.in_step, self._current_step
+        elif isinstance(source, BatchLoader) and isinstance(data, DataLoader):
+            source.has_changed = DataWatch(data).has_changed
         source.private.buffers = trainer.setup.model.buffers
         if trainer.sharding is not None:
             trainer.sharding.assign_data(world.sampler_of_group(data))

@@ -74,6 +74,7 @@ class Link:
             trainer.state.describe_inventory(
                 None if trainer.sharding else trainer.update.tried_gradient
             ),
+            source.samples,
         )
         host.after_each_snapshot(self.snapshots.end)
         host.serve_snapshots(self.snapshots.view)

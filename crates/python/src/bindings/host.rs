@@ -310,10 +310,11 @@ impl Host {
         sum_bytes: u64,
         optimizer_state: Vec<(String, Vec<String>)>,
         inventory: (u64, [std::collections::BTreeMap<String, u64>; 2], Option<u64>),
+        samples: Vec<u64>,
     ) -> PyResult<()> {
         let (order, [unsaved, small], gradient) = inventory;
         let inventory =
-            Some(spareline_protocol::ModelInventory { order, unsaved, small, gradient });
+            Some(spareline_protocol::ModelInventory { order, unsaved, small, gradient, samples });
         let settings = spareline_protocol::Settings {
             values,
             fixed_data_source,
