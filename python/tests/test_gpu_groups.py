@@ -7,8 +7,9 @@ the host at fault is nevertheless the first to lose its slot.
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from itertools import product
+from itertools import pairwise, product
 from signal import SIGKILL
+from statistics import median
 
 import pytest
 
@@ -23,6 +24,7 @@ from test_gpu_faults import (
     fault,
     hanging,
     in_full,
+    logged,
     pause,
     pytestmark,  # noqa: F401
 )
@@ -58,14 +60,23 @@ def replacing_first(cluster: Cluster, group: int, *suspects: str) -> Iterator[Ca
         cluster.train(groups=groups, steps=3)
 
 
-def strike(kind: str, content: str = "") -> Callable[[Cluster, int], None]:
+def several_steps(cluster: Cluster) -> str:
+    """The delay of each of a pass's 600 kernels. An eviction pays only if they add up to a step."""
+    times = [it["t"] for it in logged(cluster, "committed")[-4:]]
+    step_s = median(later - earlier for earlier, later in pairwise(times))
+    return str(round(max(3000, 5000 * step_s)))
+
+
+def strike(
+    kind: str, content: Callable[[Cluster], str] = lambda _: ""
+) -> Callable[[Cluster, int], None]:
     def case(cluster: Cluster, ranks: int) -> None:
         # If all ranks looked alike, the leader's guess could be right for only one of these.
         for group, rank in (1, 0), (0, ranks - 1):
             host = cluster.holder(group, rank)
             with (
                 replacing_first(cluster, group, host) as wait,
-                fault(cluster, kind, host, content=content),
+                fault(cluster, kind, host, content=content(cluster)),
             ):
                 wait()
 
@@ -149,9 +160,9 @@ def a_pause(cluster: Cluster, ranks: int) -> None:
 
 
 SUITES = {
-    "short": [strike("gpu-slow", "3000"), dead_paths_to_all_mates],
+    "short": [strike("gpu-slow", several_steps), dead_paths_to_all_mates],
     "gpus": [
-        strike("gpu-slow", "10000"),
+        strike("gpu-slow", lambda _: "10000"),
         strike("gpu-hang"),
         a_gpu_that_hangs_in_the_exchange,
         a_stuck_script,
@@ -162,7 +173,7 @@ SUITES = {
     ],
     "errors": [dead_paths_to_all_mates, a_dead_path],
     "paths": [dead_paths_to_all_mates, a_dead_path, a_slow_connect, a_hanging_connect],
-    "stragglers": [strike("gpu-slow", "3000")],
+    "stragglers": [strike("gpu-slow", several_steps)],
 }
 
 
@@ -252,20 +263,3 @@ def training(cluster: Cluster, layout: str, groups: int) -> Iterator[None]:
     cluster.stop()
     assert not cluster.events("restore")
     assert_identical(cluster.export(), follow_log(cluster, layout, "adamw", groups, ranks, "cuda"))
-
-
-@pytest.fixture(autouse=True)
-def a_slow_host_may_keep_its_slot(request, monkeypatch):
-    """The open bug 9c8-gpu-1. Only that wait of that case is expected to fail."""
-    until = Cluster.until
-
-    def expecting(cluster: Cluster, what: str, condition: Callable):
-        try:
-            return until(cluster, what, condition)
-        except AssertionError as error:
-            if "waited in vain until a host was replaced" in str(error):
-                pytest.xfail("9c8-gpu-1")
-            raise
-
-    if request.node.name.endswith("[fsdp+tp-8-short]"):
-        monkeypatch.setattr(Cluster, "until", expecting)
