@@ -6,6 +6,7 @@ from copy import deepcopy
 import pytest
 import torch
 from torch import nn
+from torch.nn.utils import prune
 from torch.optim.swa_utils import AveragedModel
 
 import spareline
@@ -56,6 +57,7 @@ COPIES = {
     "an average": lambda it: AveragedModel(it).float(),
     "a part": lambda it: deepcopy(it[2]),
     "a list": lambda it: {"shadows": [p.detach().float() for p in it.parameters()]},
+    "one vector": lambda it: {"flat": nn.utils.parameters_to_vector(it.parameters()).detach()},
     "one weight": lambda it: {"anchor": it[2][0].weight.detach().clone()},
     "zeros by name": lambda it: {k: torch.zeros_like(p) for k, p in it.named_parameters()},
 }
@@ -106,3 +108,27 @@ def test_a_layer_that_was_cloned_is_refused_only_if_it_is_used(weights: dict, us
     refused = pytest.raises(spareline.BadInputError, match=r"`Sequential\.0\.weight` is a copy")
     with nullcontext() if user == "nothing" else refused:
         run.train(step, lambda _: torch.randn(3, 4).bfloat16(), steps=2)
+
+
+@pytest.mark.parametrize("name", ["a list", "one vector", "one weight"])
+def test_a_copy_in_a_variable_that_the_loop_uses_is_refused(weights: dict, name: str):
+    anchors = COPIES[name](model := build())
+    run = spareline.Run(model, MasterSGD(model.parameters()))
+
+    def step(batch):
+        (model(batch).sum() * sum(it[0].sum() for it in anchors.values())).backward()
+        run.step()
+
+    with pytest.raises(spareline.BadInputError, match="it is not saved"):
+        run.train(step, lambda _: torch.randn(3, 4).bfloat16(), steps=2)
+
+
+def test_a_weight_that_each_pass_derives_is_no_copy(monkeypatch, tmp_path):
+    def pruned() -> nn.Module:
+        prune.identity((model := build())[2][0], "weight")
+        return model
+
+    stub = use_stub(monkeypatch, tmp_path)
+    first = train(pruned(), lambda _: {})[0]["2.0.weight_orig"].clone()
+    start_from_store(monkeypatch, stub, takes="weights")
+    assert not train(pruned(), lambda _: {})[0]["2.0.weight_orig"].equal(first)

@@ -20,6 +20,7 @@ from spareline.checks.first_batch import FirstPass
 from spareline.checks.kept_zeros import KeptZeros
 from spareline.checks.late_switches import LateSwitches
 from spareline.checks.probes import Probes
+from spareline.checks.saved_values import within
 from spareline.checks.stray_writes import restart_if_flipped
 from spareline.checks.unsaved_tensors import SAVE_IT, UnsavedTensors, find_instances
 from spareline.checks.unsaved_variables import Finding, Script, UnsavedVariables
@@ -27,6 +28,7 @@ from spareline.errors import RestartRequired, refusal
 from spareline.gradients.averaging import Gradients
 from spareline.heuristics import Check, host_locals, unless_unreadable
 from spareline.state.attributes import Value, differences, is_progression
+from spareline.state.copies import Reach
 from spareline.state.model import Place
 from spareline.state.state import State
 
@@ -244,13 +246,13 @@ class LoopChecks:
                 )
                 self._tensors.search()
 
-    def may_call(self, modules: Iterable[nn.Module]) -> bool:
-        """Whether the loop, its hooks or an evaluation may refer to any of these."""
+    def reach(self) -> Reach:
         script = self._script()._replace(roots=self._roots and [*self._roots, *self._evaluations])
         with unless_unreadable:
             search = script.read(is_whole=True).search
-            return not search.is_complete or any(id(it) in search.found for it in modules)
-        return True
+            found = within(list(search.found.values()), attributes=False)
+            return Reach({id(it): it for it in found}, search.is_complete)
+        return Reach()
 
     def _script(self) -> Script:
         return Script(self._model, self._saved, self._roots, self._on_step, self._hook_names)

@@ -7,7 +7,8 @@ both begin as zeros. So a whole set of tensors must match, by their names or by 
 
 import gc
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import NamedTuple
 
 import torch
 from torch import Tensor, nn
@@ -24,15 +25,20 @@ from spareline.tensors import storage_address
 # Most tensors of one shape already differ in so many elements.
 _FIRST_ELEMENTS = 16
 
-#: Whether the script may call any of these modules while it trains.
-MayCall = Callable[[Iterable[nn.Module]], bool]
+
+class Reach(NamedTuple):
+    """What the loop, its hooks and the evaluations refer to."""
+
+    #: By their identities.
+    objects: Mapping[int, object] = {}
+    is_complete: bool = False
 
 
 class Copies:
     """Build it before the model's tensors are replaced, and call `refill` afterwards."""
 
-    def __init__(self, state: State, optimizers: Sequence[Optimizer], may_call: MayCall) -> None:
-        self._state, self._may_call = state, may_call
+    def __init__(self, state: State, optimizers: Sequence[Optimizer], reach: Reach) -> None:
+        self._state, self._reach = state, reach
         self._sources: dict[str, Tensor] = state.parameters | state.buffers.committed
         self._endings = defaultdict(list)
         for name in self._sources:
@@ -52,16 +58,19 @@ class Copies:
             for entry, content in state.extras.read().items()
             if entry not in state.extras.of_model
         }
+        held = {id(it): it for it in state.extras.held_tensors()}.values()
+        self._flat = [(it, k) for each in held for k, it in self._unflattened(each).items()]
         self._of_optimizers = [it for each in optimizers for it in self._in(each, names)]
         self._unsaved = [
             (name, tensor, sources)
-            for name, tensor in self._unsaved_tensors()
+            for name, whole_tensor in self._unsaved_tensors()
+            for tensor in self._unflattened(whole_tensor).values() or [whole_tensor]
             if (sources := self._equals(tensor)) and _varies(tensor)
         ]
 
     def refill(self) -> None:
         extras, sources = self._state.extras, self._sources
-        for copy, source in self._of_optimizers:
+        for copy, source in [*self._flat, *self._of_optimizers]:
             local(copy).detach().copy_(local(sources[source]).detach().reshape(local(copy).shape))
         for entry, content in extras.read([k for k, v in self._entries.items() if v]).items():
             for path, source in self._entries[entry].items():
@@ -84,6 +93,16 @@ class Copies:
         for found in by_key.values():
             if any(_varies(tensor) for tensor, _ in found):
                 yield from found
+
+    def _unflattened(self, tensor: Tensor) -> dict[str, Tensor]:
+        """Its views by their names in the model, if it is as from `parameters_to_vector`."""
+        for order in self._orders if type(tensor) is Tensor and tensor.dim() == 1 else ():
+            sizes = [local(self._sources[name]).numel() for name in order]
+            if len(order) > 1 and sum(sizes) == len(tensor) and _varies(tensor):
+                views = dict(zip(order, tensor.detach().split(sizes), strict=True))
+                if all(_is_copy(it, self._sources[name]) for name, it in views.items()):
+                    return views
+        return {}
 
     def _match(self, tensors: Mapping[str, Tensor]) -> dict[str, str]:
         """The name in the model for the path of each copy in an entry of the state."""
@@ -135,9 +154,19 @@ class Copies:
         return []
 
     def _unsaved_tensors(self) -> list[tuple[str, Tensor]]:
-        """Those of modules. A host that loads a later checkpoint would build them anew."""
+        """A host that loads a later checkpoint would build them anew."""
         state = self._state
         found = [(name, getattr(*place, None)) for name, place in state.inventory.unsaved.items()]
+        attributes = {id(it) for _, it in found}
+        # Each pass derives one that has a history anew, as `weight_norm` does.
+        found = [it for it in found if getattr(it[1], "grad_fn", None) is None]
+        for key, each in self._reach.objects.items():
+            if (
+                issubclass(type(each), Tensor)
+                and type(each) is not nn.Parameter
+                and key not in attributes
+            ):
+                found.append(("a tensor that the loop uses", each))
         gc.collect()
         inside = set(map(id, state.inventory.model.modules()))
         for outermost in _outermost_modules():
@@ -163,7 +192,8 @@ class Copies:
             {plain_name(k) for k, _ in it.named_parameters()} for it in (module, model)
         )
         is_part = ours != whole_models and any(isinstance(it, type(module)) for it in parts)
-        return bool(ours) and is_part and not self._may_call(module.modules())
+        is_reached = any(id(it) in self._reach.objects for it in module.modules())
+        return bool(ours) and is_part and self._reach.is_complete and not is_reached
 
 
 def _outermost_modules() -> list[nn.Module]:

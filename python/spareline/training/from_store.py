@@ -4,6 +4,8 @@ With `--weights-only` the model is all that the run takes. Otherwise it goes on 
 run would, or is refused: no part of it begins anew while the count of steps goes on.
 """
 
+from collections.abc import Callable
+
 from spareline._native import Origin
 from spareline.data import unnoted
 from spareline.data.batch import BatchId
@@ -12,18 +14,23 @@ from spareline.data.loader import BatchLoader
 from spareline.data.source import Source
 from spareline.errors import OR_WEIGHTS_ONLY, refusal
 from spareline.heuristics import Check
-from spareline.state.copies import Copies, MayCall
+from spareline.state.copies import Copies, Reach
 from spareline.state.inheritance import Heir, Inheritance
 from spareline.state.state import State
 from spareline.training import recounted
 
 
 def start_from(
-    origin: Origin, state: State, heir: Heir, source: Source | None, own: BatchId, may_call: MayCall
+    origin: Origin,
+    state: State,
+    heir: Heir,
+    source: Source | None,
+    own: BatchId,
+    reach: Callable[[], Reach],
 ) -> None:
     """Goes over the initial state. `own` is any batch of this rank's."""
     inheritance = Inheritance(state, heir, weights_only=origin.takes == "weights")
-    copies = Copies(state, heir.optimizers, may_call) if origin.takes == "weights" else None
+    copies = Copies(state, heir.optimizers, reach()) if origin.takes == "weights" else None
     progress = origin.read(inheritance.add)
     inheritance.take_entries()
     if copies is not None:

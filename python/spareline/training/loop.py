@@ -94,7 +94,7 @@ class Loop:
             restore=trainer.seed.restore,
             taking_long=link.in_user_code,
         )
-        trainer.seed.may_call = self.checks.may_call
+        trainer.seed.reach = self.checks.reach
         self._feed = Feed(trainer, position, link)
         self._extra = ExtraBatches(trainer, position, link, self._feed)
         self.crashes = Crashes(trainer, position, self._feed.later_loads.refuse_edits)

@@ -1,6 +1,6 @@
 """The run's step 0: the state that the script has built, or the checkpoint of another run."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -9,7 +9,7 @@ from torch.optim import Optimizer
 from spareline._native import Origin, Task
 from spareline.data.batch import BatchId
 from spareline.data.source import Source
-from spareline.state.copies import MayCall
+from spareline.state.copies import Reach
 from spareline.state.inheritance import Heir
 from spareline.state.initial import InitialState
 from spareline.state.settings import SettingsHistory
@@ -35,7 +35,7 @@ class Seed:
         #: What the warm-up has shown each optimizer to keep for each parameter.
         self.optimizer_keys: list[list[list[str]]] = []
         self.source: Source | None = None
-        self.may_call: MayCall = lambda _: True
+        self.reach: Callable[[], Reach] = Reach
 
     def restore(self) -> None:
         """Returns to the state that the script has built."""
@@ -69,7 +69,7 @@ class Seed:
             () if topology is None else topology.saved_elsewhere,
             last_step,
         )
-        start_from(origin, self._state, heir, self.source, first_batch, self.may_call)
+        start_from(origin, self._state, heir, self.source, first_batch, self.reach)
 
     def close(self) -> None:
         self._initial.close()
