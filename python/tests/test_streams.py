@@ -7,7 +7,7 @@ import re
 import signal
 from collections import OrderedDict, UserDict, defaultdict
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, reduce
 from http import HTTPStatus
 from itertools import count, islice
@@ -526,12 +526,12 @@ def test_a_sharded_run_ends_with_its_stream_and_says_what_is_left(cluster: Clust
 
     batches = list(DataLoader(Numbers(), BATCH_SIZE))
     check(cluster, 2, 2, lambda index, _: batches[index::4])
-    steps = [sum(group in listed for listed in cluster.log()) for group in (0, 1)]
-    assert steps[0] == 3 * len(batches) // 4
+    steps = lines(cluster.dir / "steps.jsonl")
+    used = [g for it in steps for g in it["groups"] + [of for of, _ in it.get("made_up", [])]]
+    assert used.count(0) == used.count(1) == 3 * len(batches) // 4
     assert len(list(cluster.out.glob("*.finished"))) == 4
     for index in range(4):
-        unread = steps[0] - steps[index // 2]
-        assert f"shard {index} of 4 of the stream has {unread} batches left unread" in logs(cluster)
+        assert f"shard {index} of 4 of the stream has 0 batches left unread" in logs(cluster)
 
 
 def test_the_example_runs_until_its_stream_ends(cluster: Cluster):
@@ -552,6 +552,10 @@ def check(cluster: Cluster, groups: int, ranks: int, open_epoch) -> list:
     """Compares with one process that reads each shard once, from its beginning, without faults."""
     log, skipped = cluster.log(), cluster.skipped()
     parts = parts_of(log, groups, ranks, skipped)
+    for step, line in zip(parts, lines(cluster.dir / "steps.jsonl"), strict=True):
+        if "batches" in line and not skipped:  # Some have been made up.
+            named = [*zip(line["groups"], line["batches"], strict=True), *line.get("made_up", [])]
+            step[:] = [[replace(it, group=g, batch=b) for it in step[0]] for g, b in named]
 
     @cache
     def shard(index: int) -> list[torch.Tensor]:

@@ -35,6 +35,10 @@ pub enum Event<'a> {
         step: Step,
         #[serde(serialize_with = "as_list")]
         groups: &'a GroupSet,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        batches_of: Vec<GroupId>,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        made_up: Vec<GroupId>,
     },
     /// The checkpoint is complete on the hosts' disks.
     Checkpoint { step: Step, shards: Vec<ShardCopies> },
@@ -298,7 +302,8 @@ mod tests {
 
         let history = History::open(Some(&path)).unwrap();
         let (step, group, rank) = (Step(3), GroupId(2), Rank(1));
-        history.record(9, Event::Committed { step, groups: &[group].into_iter().collect() });
+        let groups = &[group].into_iter().collect();
+        history.record(9, Event::Committed { step, groups, batches_of: vec![], made_up: vec![] });
         history.record(9, Event::Restored { step, group, rank, digest: Digest(255) });
         history.note(10, "fenced", json!({"group": 2}));
 

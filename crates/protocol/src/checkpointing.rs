@@ -263,7 +263,8 @@ pub struct Manifest {
     /// The step log up to `step`. Each item is the first step of a span, with the groups that took
     /// part in that span.
     pub step_log: Vec<(Step, GroupSet)>,
-    /// How many of each group's batches were skipped up to `step`. Earlier releases left it empty.
+    /// How many of each group's batches were skipped or made up, up to `step`. Earlier releases left it
+    /// empty.
     pub skipped_batches: Vec<u64>,
     /// Empty unless the run has been resized. For each of the groups that it began with, the number
     /// of a batch from which on none had been dealt to any group.

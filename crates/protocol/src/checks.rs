@@ -187,9 +187,9 @@ pub struct Passes {
     pub checks: Vec<(GroupId, PassOutcome)>,
     /// The groups whose batches have failed to load, from a stream or along with others.
     pub awaiting_data: Vec<GroupId>,
-    /// Whether a stream has ended, so that a pass had a stand-in for its batch. A job with more epochs
-    /// would get another gradient.
-    pub has_stand_in: bool,
+    /// The parts for which a stream had ended, so that their passes had other batches. A job with more
+    /// epochs would get other gradients.
+    pub past_end: Vec<GroupId>,
     /// The loss of each pass that has one, by the group whose batch it was. NaN counts as infinite.
     pub losses: Vec<(GroupId, f32)>,
 }

@@ -144,6 +144,9 @@ pub struct Settings {
     /// A run that an earlier release has stopped has none, until its hosts report again.
     #[serde(default)]
     pub inventory: Option<ModelInventory>,
+    /// Whether the script ends after a number of epochs. Like its last step, any job may change that.
+    #[serde(default)]
+    pub counts_epochs: bool,
 }
 
 impl Settings {

@@ -31,8 +31,11 @@ pub struct Round {
     /// For each of `groups`, how many earlier steps it missed. Batch numbers follow from these,
     /// which are smaller on the wire.
     pub absences: Vec<u64>,
-    /// For each of `groups`, how many of its batches have been skipped.
+    /// For each of `groups`, how many of its batches have been skipped or made up.
     pub skips: Vec<u64>,
+    /// The parts that have a batch which a group has missed earlier. Each goes by one of `groups`,
+    /// which the run need not have, and [`Part::dealt`] says which batch it is.
+    pub made_up: Vec<Part>,
     /// Rises whenever all passes of this step must be done again, as after a skip.
     pub retry: u32,
     /// The batches that are checked, each with the group that computes it again.
@@ -88,7 +91,8 @@ pub struct Part {
     /// The number of earlier steps that list the group, plus its batches that were skipped. The log
     /// alone thus decides the data.
     pub batch: u64,
-    /// Set if the run has been resized. Data that has an order must then be chosen by this.
+    /// Set if the run has been resized, or the batch is [made up](Round::made_up). Data that has an
+    /// order must then be chosen by this.
     pub dealt: Option<DealtBatch>,
     /// Tells apart the parts that have the same batch, but other [pieces](Round::pieces). 0 without any.
     #[serde(default)]
@@ -133,6 +137,7 @@ pub struct DealtBatch {
     /// `b * groups + g`.
     pub position: u64,
     /// The number of groups in this step. The group's next batch is usually that much further on.
+    /// It is 0 for a made-up batch of a run that has not been resized.
     pub groups: u32,
 }
 
@@ -144,12 +149,13 @@ impl Round {
         let pieces = Part::name_pieces(self.shared_out.iter().map(|it| it.group));
         let computed = self.groups.iter().zip(&self.absences).filter(|_| !self.sum.is_load());
         computed.enumerate().filter_map(move |(nth, (group, absences))| {
-            let part = Part {
+            let next = Part {
                 group,
                 batch: self.step.previous().0.saturating_sub(*absences) + self.skips.get(nth)?,
                 dealt: self.dealt.get(nth).copied(),
                 pieces,
             };
+            let part = self.made_up.iter().copied().find(|it| it.group == group).unwrap_or(next);
             let stand_in = self.stand_ins.iter().find(|it| it.of == group);
             let worker = stand_in.map_or(group, |it| it.by);
             self.participants.contains(worker).then_some((part, worker))

@@ -16,6 +16,7 @@ from spareline.checks.data_values import DataWatch
 from spareline.data import lending, outage, resume_points, returning
 from spareline.data.batch import BatchId
 from spareline.data.loader import (
+    COUNTS_EPOCHS,
     BatchFunction,
     BatchLoader,
     Load,
@@ -61,8 +62,10 @@ class Feed:
         self.stream: StreamSource | None = None
         #: How the latest load has failed. A rank then runs its pass only for the other ranks' sake.
         self.failure: Done | None = None
-        #: The step for which a stream had no batch. The vote for it ends the run.
+        #: The step of the latest pass, if a stream had no batch for it. Its vote ends the run.
         self.ended_in: int | None = None
+        #: What that pass's part of the sum goes by. A made-up batch does not go by its own group.
+        self._part = 0
         #: A batch that loaded too late for its step, or how loading it has failed, with its phase.
         self._late: tuple[tuple[BatchId, int], Any, Done | None] | None = None
         #: Whether absent groups' micro-batches are shared out, and whether the script has any.
@@ -108,6 +111,10 @@ class Feed:
             assert per_epoch is not None
             steps = min(epochs * per_epoch, steps or epochs * per_epoch)
         trainer.last_step = steps
+        are_steps_epochs = steps is not None and (
+            epochs is not None or hasattr(data, COUNTS_EPOCHS)
+        )
+        source.ends_with_epochs = are_steps_epochs or bool(self.stream and self.stream.is_finite)
 
     def take_slot(self, slot: Task.Prepare) -> None:
         """Refuses a script whose batches do not suit the run."""
@@ -158,6 +165,7 @@ class Feed:
             self.failure = Done.Failed()
             return None
         batch_id, group = self.batch_of(task.group, task.batch, task.dealt), task.members.group
+        self._part, self.ended_in = task.group, None
         if task.control is not None:
             batch_id = self._ahead_of(batch_id, 1 << task.control % _CONTROL_DISTANCES)
         elif task.group == group:
@@ -194,7 +202,8 @@ class Feed:
 
     def floats_for_stream(self) -> Tensor | None:
         """The resume points that travel with the latest pass's gradient."""
-        if self.stream is None:
+        # The sum must have each group's point only once.
+        if self.stream is None or self._pieces[0].batch_id.group != self._part:
             return None
         room = self._trainer.floats.of_stream
         # An absent group's point leaves with the end of its batch, so that it can return quickly.
@@ -244,7 +253,7 @@ class Feed:
             return batch_id
         position, groups = dealt
         batch, group = divmod(position, batch_id.groups)
-        return replace(batch_id, group=group, batch=batch, resized_groups=groups)
+        return replace(batch_id, group=group, batch=batch, resized_groups=groups or None)
 
     def _batch_for(self, task: Task.Compute, batch_id: BatchId, *, is_piece: bool = False) -> Any:
         late, self._late = self._late, None
@@ -379,7 +388,7 @@ class Feed:
 
     def _borrow(self, batch_id: BatchId) -> bytes:
         assert self._link.connection is not None
-        lender = self._trainer.gradients.computed_by(self._position.log_step, batch_id.group)
+        lender = self._trainer.gradients.computed_by(self._position.log_step, self._part)
         return lending.borrow(self._link.connection, lender, batch_id.group, batch_id.batch)
 
     def _announce(self, batch: Any, batch_id: BatchId) -> None:

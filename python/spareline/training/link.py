@@ -75,6 +75,7 @@ class Link:
                 None if trainer.sharding else trainer.update.tried_gradient
             ),
             source.samples,
+            source.ends_with_epochs,
         )
         host.after_each_snapshot(self.snapshots.end)
         host.serve_snapshots(self.snapshots.view)

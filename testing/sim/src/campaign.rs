@@ -2,9 +2,12 @@
 
 use std::{
     fmt,
+    ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Mutex,
 };
+
+use spareline_protocol::Step;
 
 use crate::{
     record::verdict::{Breach, Counts, Rule},
@@ -29,6 +32,9 @@ impl fmt::Display for Failure {
 /// One seed in this many is played a second time, with other errors in the wall clocks.
 const REPLAYED_ONE_IN: u64 = 16;
 
+/// The runs of these seeds count epochs, and so must make up the batches that their groups miss.
+pub const SEEDS_WITH_EPOCHS: Range<u64> = 7_000_000_000_000..8_000_000_000_000;
+
 /// Plays one seed to its end or its first breach.
 pub fn simulate(seed: u64, detail: Detail) -> (Result<Counts, Failure>, Vec<Line>) {
     let (mut verdict, trace) = play(seed, 0, detail);
@@ -45,7 +51,11 @@ pub fn simulate(seed: u64, detail: Detail) -> (Result<Counts, Failure>, Vec<Line
 
 fn play(seed: u64, wall_clocks: u64, detail: Detail) -> (Result<Counts, Failure>, Vec<Line>) {
     let mut rng = SimRng::new(seed);
-    let mut world = World::new(Shape::draw(&mut rng), rng.any(), detail);
+    let mut shape = Shape::draw(&mut rng);
+    if SEEDS_WITH_EPOCHS.contains(&seed) {
+        (shape.counts_epochs, shape.last_step) = (true, Some(Step(5 + seed % 90)));
+    }
+    let mut world = World::new(shape, rng.any(), detail);
     world.wall_clock_dice = SimRng::new(rng.any() ^ wall_clocks);
     world.trace_event(|world| format!("{:?}", world.shape));
     let verdict = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {

@@ -37,7 +37,7 @@ mod time;
 mod world;
 
 pub use self::{
-    campaign::{Campaign, Failure, campaign, has_long_steps, simulate},
+    campaign::{Campaign, Failure, SEEDS_WITH_EPOCHS, campaign, has_long_steps, simulate},
     record::verdict::{Breach, Counts, Rule},
     shape::{Determinism, Script, Shape},
     state::{

@@ -68,6 +68,8 @@ pub struct Shape {
     /// Otherwise only the hosts can tell the coordinators what the store holds.
     pub coordinators_see_store: bool,
     pub last_step: Option<Step>,
+    /// Whether that step ends an epoch, so that the run makes up the batches that it has missed.
+    pub counts_epochs: bool,
     pub snapshot_every_entries: u64,
 
     pub compute_time: Duration,
@@ -130,6 +132,7 @@ impl Shape {
             has_placement_hints: true,
             coordinators_see_store: true,
             last_step: None,
+            counts_epochs: false,
             snapshot_every_entries: 1000,
             compute_time: secs(1),
             jitter: 0.0,
@@ -177,6 +180,7 @@ impl Shape {
             has_placement_hints: rng.chance(0.5),
             coordinators_see_store: rng.chance(0.7),
             last_step: rng.chance(0.06).then(|| Step(rng.within(1..=40).into())),
+            counts_epochs: false,
             snapshot_every_entries: rng.pick(&[3, 20, 200]),
             compute_time,
             jitter: rng.pick(&[0.0, 0.05, 0.15]),

@@ -1,6 +1,6 @@
 //! Random clusters under random faults.
 
-use spareline_sim::{Detail, campaign, simulate};
+use spareline_sim::{Detail, SEEDS_WITH_EPOCHS, campaign, simulate};
 
 #[test]
 fn the_promises_hold() {
@@ -29,6 +29,13 @@ fn the_promises_hold() {
     assert!(promises.iter().all(|&count| count > 20), "{counts:?}");
     assert!(counts.runs_over_budget > 50 && counts.losses_over_budget > 10, "{counts:?}");
     assert!(seen.iter().all(|&count| count > 100) && counts.checkpoints > 100, "{counts:?}");
+}
+
+#[test]
+fn runs_that_count_epochs_miss_no_batch() {
+    let result = campaign(SEEDS_WITH_EPOCHS.take(100), 4);
+    assert_eq!(result.failures, []);
+    assert!(result.counts.fences > 100 && result.counts.replayed_steps > 100);
 }
 
 #[test]

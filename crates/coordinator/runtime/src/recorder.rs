@@ -98,7 +98,12 @@ fn write_history(history: &History, run_state: &RunState, index: u64, change: &C
         ShardCopies { start: placed.shard.start, stop: placed.shard.stop, nodes }
     };
     let event = match change {
-        Change::Committed { step, groups, .. } => Event::Committed { step: *step, groups },
+        Change::Committed { step, groups, .. } => {
+            let batches_of = run_state.steps().groups(*step).filter(|&it| it != groups);
+            let batches_of = batches_of.into_iter().flat_map(|it| it.iter()).collect();
+            let made_up = run_state.steps().made_up(*step).iter().map(|it| it.of).collect();
+            Event::Committed { step: *step, groups, batches_of, made_up }
+        }
         Change::Catalog(CatalogChange::Complete { step, shards }) => {
             if shards.iter().any(PlacedShard::is_lone) {
                 return;

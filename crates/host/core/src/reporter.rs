@@ -94,7 +94,10 @@ impl Reporter {
         // A vote tells only of the group's own batch, and never comes after a failed pass.
         let is_ordinary = |it: &Passes| {
             let is_own = |&(of, _): &_| view.slot().is_some_and(|slot| slot.group == of);
-            it.checks.is_empty() && !it.has_failed() && it.own.iter().all(is_own)
+            it.checks.is_empty()
+                && it.past_end.is_empty()
+                && !it.has_failed()
+                && it.own.iter().all(is_own)
         };
         let is_awaited = passes.is_some_and(|it| !is_ordinary(it) || !view.round.checks.is_empty());
         !view.is_participant()

@@ -302,6 +302,7 @@ impl Host {
         self.progress.note_work(std::time::Duration::from_secs(lasting_s.into()));
     }
 
+    #[expect(clippy::too_many_arguments, reason = "they are the fields of `Settings`")]
     fn report_settings(
         &self,
         rank: u32,
@@ -311,6 +312,7 @@ impl Host {
         optimizer_state: Vec<(String, Vec<String>)>,
         inventory: (u64, [std::collections::BTreeMap<String, u64>; 2], Option<u64>),
         samples: Vec<u64>,
+        counts_epochs: bool,
     ) -> PyResult<()> {
         let (order, [unsaved, small], gradient) = inventory;
         let inventory =
@@ -321,6 +323,7 @@ impl Host {
             sum_bytes,
             optimizer_state,
             inventory,
+            counts_epochs,
         };
         self.running().map(|host| host.report_settings(spareline_protocol::Rank(rank), settings))
     }

@@ -9,6 +9,8 @@ pub struct Deck {
     initial_groups: u32,
     /// By group, how many of its batches were used or skipped.
     counts: Vec<u64>,
+    /// How many batches the steps so far would have had without faults.
+    pub due: u64,
     deal: Option<Rc<Deal>>,
     /// The positions that no group may use, even if a rollback brings them up again.
     spent: Rc<BTreeSet<u64>>,
@@ -48,7 +50,7 @@ impl Deck {
         part.dealt.map_or(plain, |it| it.position)
     }
 
-    fn nth(&self, group: GroupId, batch: u64) -> Part {
+    pub fn nth(&self, group: GroupId, batch: u64) -> Part {
         let dealt = self.deal.as_ref().and_then(|deal| {
             let turns = (batch - deal.first_counts[group.index()]) as usize;
             let mut free = (0..).filter(|position| !deal.taken.contains(position));
@@ -69,6 +71,13 @@ impl Deck {
         let part = self.part(group, 0);
         self.counts[group.index()] = part.batch + 1;
         part
+    }
+
+    /// Hosts know a batch that is made up only by its position.
+    pub fn make_up(&mut self, group: GroupId, name: GroupId) -> Part {
+        let part = self.take(group);
+        let dealt = Some(DealtBatch { position: self.position(part), groups: 0 });
+        Part { group: name, dealt, ..part }
     }
 
     pub fn spend(&mut self, positions: impl IntoIterator<Item = u64>) {

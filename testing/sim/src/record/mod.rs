@@ -172,8 +172,8 @@ impl Checker {
     }
 
     /// Whether the group's next batch gives no gradient on any host.
-    pub fn next_batch_fails(&self, group: GroupId) -> bool {
-        self.next_flaw(group).is_some_and(|it| {
+    pub fn batch_fails(&self, group: GroupId, batch: u64) -> bool {
+        self.flaws.get(&self.replay.position_of(group, batch)).is_some_and(|it| {
             !matches!(it, Flaw::LossSpike | Flaw::Outlier | Flaw::FirstOfOutliers | Flaw::Overflows)
         })
     }

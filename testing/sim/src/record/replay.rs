@@ -1,5 +1,6 @@
 //! The checker's own replay of the committed steps.
 
+use spareline_coordinator_core::run_state::MadeUp;
 use spareline_protocol::{
     Digest, GlobalBatch, GroupId, GroupSet, LogId, Part, PlanEventKind, Rank, Step,
 };
@@ -29,8 +30,8 @@ pub struct Replay {
     global_batch: GlobalBatch,
     /// The changes of plan, with their log entries and their first steps.
     events: Vec<(LogId, Step, PlanEventKind)>,
-    /// The log entry and the group of each skipped batch.
-    skips: Vec<(LogId, GroupId)>,
+    /// The log entry, the group and the number of each skipped batch.
+    skips: Vec<(LogId, GroupId, u64)>,
 }
 
 impl Replay {
@@ -71,15 +72,26 @@ impl Replay {
         self.part(group, 0).batch
     }
 
-    /// Passes over the group's next batch. Returns false if that entry has been seen to do so.
-    pub fn skip(&mut self, log_id: LogId, group: GroupId) -> bool {
-        let is_news = !self.skips.contains(&(log_id, group));
+    /// Passes over a batch. Returns false if that entry has been seen to do so.
+    pub fn skip(&mut self, log_id: LogId, group: GroupId, batch: u64) -> bool {
+        let is_news = !self.skips.contains(&(log_id, group, batch));
         if is_news {
-            self.skips.push((log_id, group));
-            let part = self.change_deck(log_id).take(group);
-            self.deck.spend([self.position(part)]);
+            self.skips.push((log_id, group, batch));
+            if self.change_deck(log_id).part(group, 0).batch == batch {
+                self.deck.take(group);
+            }
+            self.deck.spend([self.position_of(group, batch)]);
         }
         is_news
+    }
+
+    pub fn position_of(&self, group: GroupId, batch: u64) -> u64 {
+        self.position(self.deck.nth(group, batch))
+    }
+
+    /// Whether a run without faults would have had a batch that this one has neither used nor skipped.
+    pub fn is_behind(&self) -> bool {
+        (0..self.groups()).any(|it| self.position(self.part(GroupId(it), 0)) < self.deck.due)
     }
 
     fn change_deck(&mut self, log_id: LogId) -> &mut Deck {
@@ -105,11 +117,27 @@ impl Replay {
 
     /// `groups` have computed the step. With a constant batch, its result must not depend on them.
     /// With a balanced one, the groups that it `began_with` decide only how the samples are added up.
-    pub fn push(&mut self, log_id: LogId, groups: &GroupSet, began_with: &GroupSet) {
+    /// In a run that counts epochs, those have a batch each, and some may be `made_up`.
+    pub fn push(
+        &mut self,
+        log_id: LogId,
+        groups: &GroupSet,
+        began_with: &GroupSet,
+        made_up: Option<&[MadeUp]>,
+    ) {
         self.change_deck(log_id).begin_step();
+        self.deck.due += u64::from(self.groups());
         let all = GroupSet::from_iter((0..self.groups()).map(GroupId));
-        let used = if self.global_batch == GlobalBatch::Elastic { groups } else { &all };
-        let batches = Vec::from_iter(used.iter().map(|group| self.deck.take(group)));
+        let used = match (self.global_batch, made_up) {
+            (GlobalBatch::Elastic, None) => groups.clone(),
+            (GlobalBatch::Elastic, Some(it)) => {
+                began_with.without(&it.iter().map(|it| it.part).collect())
+            }
+            _ => all,
+        };
+        let mut batches = Vec::from_iter(used.iter().map(|group| self.deck.take(group)));
+        batches.extend(made_up.into_iter().flatten().map(|it| self.deck.make_up(it.of, it.part)));
+        batches.sort_by_key(|it| it.group);
         let is_whole = |it: &&Part| {
             self.global_batch != GlobalBatch::Balanced || began_with.contains(it.group)
         };
@@ -253,7 +281,7 @@ impl Replay {
             self.deck = deck;
         }
         self.events.retain(|(log_id, ..)| *log_id <= entry);
-        self.skips.retain(|(log_id, _)| *log_id <= entry);
+        self.skips.retain(|(log_id, ..)| *log_id <= entry);
         self.parts.truncate(kept);
         self.states.truncate(kept + 1);
         self.digests.truncate(kept + 1);

@@ -459,7 +459,8 @@ impl World {
                 *slice = Slice::garbage(shape, slot.rank);
                 trainer.settings_until = earlier_settings.iter().map(|(last, _)| *last).collect();
                 let values = vec![("version".into(), earlier_settings.len().to_string())];
-                let settings = Box::new(Settings { values, ..Settings::default() });
+                let counts_epochs = shape.counts_epochs;
+                let settings = Box::new(Settings { values, counts_epochs, ..Settings::default() });
                 let (layout, event) =
                     (shape.layout(slot.rank), Event::Settings(slot.rank, settings));
                 self.after(

@@ -107,6 +107,7 @@ impl RunState {
                 self.set_last_step(Some(step));
                 self.set_participants(self.participants.clone(), false, out);
             }
+            Entry::CountsEpochs(counts_epochs) => self.plan.counts_epochs = counts_epochs,
             Entry::NoLastStep => self.set_last_step(None),
             Entry::Hold { after, then_stop } => {
                 if then_stop {
@@ -297,6 +298,10 @@ impl RunState {
         let norm_squared = logged_norm.unwrap_or(vote_result.norm_squared);
         let (is_new, passes) = (step > self.committed(), vote_result.passes);
         let (groups, batches) = (self.round_groups(), self.step_batches());
+        let made_up = self.made_up().to_vec();
+        // The last step of a stream may have fewer batches than the run has groups.
+        let is_idle = |&it: &GroupId| is_new && self.parts_of(it).next().is_none();
+        let idle = GroupSet::from_iter(self.participants.without(&groups).iter().filter(is_idle));
         let (contributors, on_trial) =
             (self.contributors(), std::mem::take(&mut self.reviews.on_trial));
         let (figures, is_alone) = (Baseline::of_step(batch_norms, loss), contributors.len() < 2);
@@ -310,7 +315,7 @@ impl RunState {
         let participants = self.participants.clone();
         if is_new {
             self.steps.append(step, &batches);
-            self.steps.note_turnout(&contributors, &groups);
+            self.steps.note_turnout(&contributors, &groups, made_up);
             for group in self.spec.group_ids().filter(|&it| !on_trial.contains(it)) {
                 self.assignments.set_group_untried(group, !participants.contains(group));
             }
@@ -321,7 +326,8 @@ impl RunState {
         for pass in self.reviews.late_batches.of_long_batches(&batches) {
             self.assignments.forgive(pass.fault.host, pass.later_faults);
         }
-        self.reviews.late_batches.settle(|it| batches.contains(it) || it.0 >= self.spec.groups);
+        let is_used = |it| batches.contains(it) || groups.contains(it);
+        self.reviews.late_batches.settle(|it| is_used(it) || it.0 >= self.spec.groups);
         for (group, absences) in (0..).map(GroupId).zip(&mut self.absences) {
             *absences += u64::from(!batches.contains(group));
         }
@@ -339,7 +345,7 @@ impl RunState {
             self.recent.pop_front();
         }
         let restore = self.restore;
-        let main_group = self.first_owner(&contributors, next);
+        let main_group = self.first_owner(&contributors.without(&idle), next);
         if is_new {
             self.debt = main_group.map(|owner| self.new_debt(step, owner));
         }
@@ -363,7 +369,7 @@ impl RunState {
         self.stored_sums.retire(self.fallback_replay_start(), self.replay_start(), step);
 
         let proven: Vec<_> = self.reviews.deferred.extract_if(.., |it| it.step < step).collect();
-        proven.into_iter().for_each(|it| self.skip_next_batch(it.check.of, it.reason, out));
+        self.skip_parts(&Vec::from_iter(proven.iter().map(|it| (it.check.of, it.reason))), out);
     }
 
     /// The entry may have led to a hold or a resize, and so to other participants than were meant.
@@ -457,11 +463,15 @@ impl RunState {
                 self.reviews.deferred.clear();
                 self.reviews.counts.retries += 1;
             }
+            Review::EndOfStream(parts) => {
+                self.note_end_of_stream(parts);
+                self.reviews.retry += 1;
+            }
             Review::Skip(skips) => {
+                self.skip_parts(skips, out);
                 (self.reviews.retry, self.reviews.back_offs) = (self.reviews.retry + 1, 0);
                 self.reviews.awaits_data = false;
                 self.reviews.opinions.retain(|it| skips.iter().all(|skip| skip.0 != it.part.group));
-                skips.iter().for_each(|&(group, reason)| self.skip_next_batch(group, reason, out));
             }
             Review::Defer(skips) => self.reviews.deferred.extend(skips),
             Review::Restart(groups) => {
@@ -480,14 +490,20 @@ impl RunState {
         }
     }
 
-    fn skip_next_batch(&mut self, group: GroupId, reason: SkipReason, out: &mut Vec<Change>) {
-        let (step, batch) = (self.position.next(), self.next_batch(group));
-        let skipped = SkippedBatch { step, group, batch, reason };
-        self.steps.skip(skipped);
-        for pass in self.reviews.late_batches.settle(|it| it == group) {
-            self.assignments.forgive(pass.fault.host, pass.later_faults);
+    fn skip_parts(&mut self, parts: &[(GroupId, SkipReason)], out: &mut Vec<Change>) {
+        // Each skip changes which batches the other parts of its group have.
+        let batches = Vec::from_iter(parts.iter().map(|it| self.batch_in(it.0)));
+        for (&(part, reason), (group, batch)) in parts.iter().zip(batches) {
+            let skipped = SkippedBatch { step: self.position.next(), group, batch, reason };
+            self.steps.skip(skipped, part == group);
+            if part != group {
+                self.spend(group, batch);
+            }
+            for pass in self.reviews.late_batches.settle(|it| it == part) {
+                self.assignments.forgive(pass.fault.host, pass.later_faults);
+            }
+            out.push(Change::Skipped(skipped));
         }
-        out.push(Change::Skipped(skipped));
     }
 
     fn list_sums(&mut self, sums: Vec<WrittenSum>) {

@@ -4,6 +4,7 @@
 //!
 //! - In a replay, they are the ones that the log lists.
 //! - With a constant batch, they are all groups.
+//! - In the last steps of a run that counts epochs, `catching_up` chooses them.
 //! - With a balanced batch, they are the groups that are present. Each part then also has a piece of
 //!   the absent groups' batches.
 //!
@@ -14,7 +15,9 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{GlobalBatch, GroupId, GroupSet, Part, Rank, StandIn, Step, StepSize};
+use spareline_protocol::{
+    DealtBatch, GlobalBatch, GroupId, GroupSet, Part, Rank, StandIn, Step, StepSize,
+};
 
 use super::{RunState, deal::Deal};
 
@@ -22,7 +25,9 @@ impl RunState {
     /// Whether the step in flight has a batch even of a group that leaves it. To go on without that
     /// group then saves no pass, and keeps no batch out.
     pub fn are_batches_fixed(&self) -> bool {
-        self.spec.global_batch != GlobalBatch::Elastic || self.position < self.committed()
+        self.spec.global_batch != GlobalBatch::Elastic
+            || self.position < self.committed()
+            || self.due_groups().is_some()
     }
 
     /// Whether a group's batch can be loaded only by reading through those before it.
@@ -64,7 +69,8 @@ impl RunState {
     pub(super) fn round_groups(&self) -> GroupSet {
         match self.are_batches_fixed() && !self.participants.is_empty() {
             true => self.deal.groups.clone(),
-            false => self.contributors(),
+            false if self.participants.is_empty() => GroupSet::default(),
+            false => self.with_made_up(self.contributors()),
         }
     }
 
@@ -72,7 +78,9 @@ impl RunState {
     pub(super) fn step_batches(&self) -> GroupSet {
         match (self.steps.groups(self.position.next()), self.spec.global_batch) {
             (Some(logged), _) => logged.clone(),
-            (None, GlobalBatch::Elastic) => self.contributors(),
+            (None, GlobalBatch::Elastic) => {
+                self.due_groups().cloned().unwrap_or_else(|| self.contributors())
+            }
             (None, _) => self.spec.group_ids().collect(),
         }
     }
@@ -84,10 +92,11 @@ impl RunState {
         Vec::from_iter(rest.unwrap_or_default().iter()).into_iter()
     }
 
-    /// The group's next batch, as hosts are told it.
+    /// This part of the step in flight, as hosts are told it.
     pub fn next_part(&self, group: GroupId) -> Part {
-        let batch = self.next_batch(group);
-        let dealt = self.plan.resizes.deal(self.position.next(), group, batch);
+        let (step, (of, batch)) = (self.position.next(), self.batch_in(group));
+        let made_up = || DealtBatch { position: self.place_of(step, of, batch), groups: 0 };
+        let dealt = self.plan.resizes.deal(step, of, batch).or_else(|| (of != group).then(made_up));
         Part { group, batch, dealt, pieces: Part::name_pieces(self.shared_out()) }
     }
 
@@ -108,8 +117,10 @@ impl RunState {
 
     /// Follows every entry. A pause changes no part, because groups keep their gradients through it.
     pub(super) fn update_deal(&mut self) {
+        self.update_catch_up();
         if !self.are_batches_fixed() {
-            self.deal = Deal::default();
+            let by_owners = self.made_up().iter().map(|it| StandIn { of: it.part, by: it.of });
+            self.deal = Deal { stand_ins: by_owners.collect(), ..Deal::default() };
             return;
         } else if self.participants.is_empty() {
             if self.deal.step.1 > self.committed() {
@@ -150,6 +161,7 @@ impl RunState {
         };
         match (self.steps.parts(step), self.spec.global_batch, so_far) {
             (Some(logged), ..) => logged.clone(),
+            (None, GlobalBatch::Elastic, _) => self.with_made_up(self.step_batches()),
             _ if former.paused_in == step => self.step_batches(),
             (None, GlobalBatch::Balanced, None) => present.clone(),
             (None, GlobalBatch::Balanced, Some(deal)) if holds(deal) => deal.groups.clone(),

@@ -204,6 +204,8 @@ pub enum Entry {
         /// then makes room.
         state_to_save: Option<Vec<Digest>>,
     },
+    /// Whether the hosts' script ends after a number of epochs, so that missed batches are made up.
+    CountsEpochs(bool),
     /// Hosts have the committed state, so an order to roll back does not cover the next restore.
     StateSurvived,
 }

@@ -41,24 +41,44 @@ impl RunState {
         if self.plan.spent_batches.is_empty() || self.position < self.committed() {
             return;
         }
-        let step = self.position.next();
         for group in self.spec.group_ids() {
-            let next = |it: &Self| it.place_of(step, group, it.next_batch(group));
-            while self.plan.spent_batches.contains(&next(self)) {
+            while self.is_spent(group, self.next_batch(group)) {
                 self.steps.pass_over(group);
             }
         }
     }
 
+    /// Whether the step in flight must not train on this batch.
+    pub(super) fn is_spent(&self, group: GroupId, batch: u64) -> bool {
+        self.plan.spent_batches.contains(&self.place_of(self.position.next(), group, batch))
+    }
+
+    /// Keeps all steps from training on this batch.
+    pub(super) fn spend(&mut self, group: GroupId, batch: u64) {
+        self.plan.spent_batches.insert(self.place_of(self.position.next(), group, batch));
+    }
+
+    /// What a script calls this batch of the step in flight. It keeps the groups that the run began with.
+    pub fn name_in_script(&self, (group, batch): (GroupId, u64)) -> (GroupId, u64) {
+        let place = self.place_of(self.position.next(), group, batch);
+        let groups = u64::from(self.spec.initial_groups());
+        (GroupId((place % groups) as u32), place / groups)
+    }
+
     /// For each group, how many of its batches were used or skipped up to this step.
     pub fn batches_after(&self, step: Step) -> Vec<u64> {
         let absences = self.steps.absences(step, self.absences.len());
-        let of = |(group, missed)| step.0 - missed + self.steps.skips_until(step, GroupId(group));
+        let of = |(group, missed)| step.0 - missed + self.batches_out_of_turn(step, GroupId(group));
         (0..).zip(absences).map(of).collect()
     }
 
+    /// How many of the group's batches were skipped or made up, up to this step.
+    pub fn batches_out_of_turn(&self, step: Step, group: GroupId) -> u64 {
+        self.steps.skips_until(step, group) + self.steps.made_up_until(step, group)
+    }
+
     /// See [`spareline_protocol::DealtBatch::position`].
-    fn place_of(&self, step: Step, group: GroupId, batch: u64) -> u64 {
+    pub(super) fn place_of(&self, step: Step, group: GroupId, batch: u64) -> u64 {
         let plain = batch * u64::from(self.spec.initial_groups()) + u64::from(group.0);
         self.plan.resizes.deal(step, group, batch).map_or(plain, |it| it.position)
     }

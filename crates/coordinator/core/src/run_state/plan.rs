@@ -19,6 +19,9 @@ pub(super) struct Plan {
     /// The positions of the batches that a rollback has given back, and that must not be trained on.
     #[serde(default)]
     pub spent_batches: BTreeSet<u64>,
+    /// Whether the latest script ends after a number of epochs.
+    #[serde(default)]
+    pub counts_epochs: bool,
 }
 
 impl Default for Plan {
@@ -30,6 +33,7 @@ impl Default for Plan {
             wanted_groups: None,
             settings,
             spent_batches: BTreeSet::new(),
+            counts_epochs: false,
         }
     }
 }

@@ -61,6 +61,8 @@ pub enum Review {
     Control(Vec<Check>),
     /// Like `Retry`, after a control has worked. The trouble may have ended just before that.
     LastTry,
+    /// A stream has no batches for these parts, but some group is still behind. The step begins anew.
+    EndOfStream(GroupSet),
 }
 
 /// What some hosts made of a disputed batch in one try at the step.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Digest, GroupId, GroupSet, Rewind, Rewinds, Step};
 
-use super::review::SkippedBatch;
+use super::{catch_up::MadeUp, review::SkippedBatch};
 
 /// How many steps' digests are kept. A replay from further back is checked only once it reaches
 /// them. That is enough, because a state that has diverged stays different.
@@ -35,13 +35,18 @@ pub struct StepLog {
     /// Like `spans`. A span has `None` if each of its batches was computed by its own group.
     #[serde(default)]
     turnouts: Vec<(Step, Option<Turnout>)>,
+    /// By group, how many of its batches had been made up after each step that has changed that.
+    #[serde(default)]
+    made_up_counts: BTreeMap<GroupId, Vec<(Step, u64)>>,
 }
 
-/// Who computed a step that has batches of absent groups.
+/// Who computed a step that has batches of absent groups, or made-up ones.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Turnout {
     contributors: GroupSet,
     parts: GroupSet,
+    #[serde(default)]
+    made_up: Vec<MadeUp>,
 }
 
 /// One of the rewinds, from which the groups count their batches as they did at its target.
@@ -88,10 +93,40 @@ impl StepLog {
         self.turnouts[..self.turnouts.partition_point(|it| it.0 <= step)].last()?.1.as_ref()
     }
 
+    /// The batches that a committed step has made up.
+    pub fn made_up(&self, step: Step) -> &[MadeUp] {
+        self.turnout(step).map_or(&[], |it| &it.made_up)
+    }
+
+    /// How many of the group's batches the steps up to `step` have made up, or have skipped among those.
+    pub fn made_up_until(&self, step: Step, group: GroupId) -> u64 {
+        self.made_up_counts.get(&group).map_or(0, |it| count_after(it, step))
+    }
+
+    /// How many of the steps up to `step` have used batches that no rollback has given back.
+    pub(super) fn steps_with_batches(&self, step: Step) -> u64 {
+        let rollback = self.rollback_before(step).map(|it| it.rewind);
+        let from = rollback.map_or(Step(0), |it| it.step);
+        let rewinds = self.rewinds.0.iter().filter(|it| from < it.step && it.step <= step);
+        let earlier = rollback.map_or(0, |it| self.steps_with_batches(it.to));
+        earlier + step.0 - from.0 - rewinds.count() as u64
+    }
+
     /// Follows each `append`.
-    pub(super) fn note_turnout(&mut self, contributors: &GroupSet, parts: &GroupSet) {
-        let turnout = (self.groups(self.last) != Some(contributors))
-            .then(|| Turnout { contributors: contributors.clone(), parts: parts.clone() });
+    pub(super) fn note_turnout(
+        &mut self,
+        contributors: &GroupSet,
+        parts: &GroupSet,
+        made_up: Vec<MadeUp>,
+    ) {
+        // Each group's batches are in order, so its furthest is left.
+        for (group, ahead) in BTreeMap::from_iter(made_up.iter().map(|it| (it.of, it.ahead))) {
+            let counts = self.made_up_counts.entry(group).or_default();
+            counts.push((self.last, count_after(counts, self.last) + ahead));
+            self.jumps.extend([self.last, self.last.next()]);
+        }
+        let turnout = (self.groups(self.last) != Some(contributors) || !made_up.is_empty())
+            .then(|| Turnout { contributors: contributors.clone(), parts: parts.clone(), made_up });
         if self.turnout(self.last) != turnout.as_ref() {
             self.turnouts.push((self.last, turnout));
         }
@@ -120,7 +155,7 @@ impl StepLog {
     pub(super) fn rewind(&mut self, rewind: Rewind, digests: &[Digest]) {
         let nobody = GroupSet::default();
         self.append(rewind.step, &nobody);
-        self.note_turnout(&nobody, &nobody);
+        self.note_turnout(&nobody, &nobody, Vec::new());
         self.rewinds.0.push(rewind);
         // The digests of the last steps before it are not known. An empty list stands for each.
         if !self.digests.is_empty() {
@@ -150,6 +185,9 @@ impl StepLog {
         let skips = (0..group_count as u32).map(|it| self.skips_until(rewind.to, GroupId(it)));
         self.rollbacks.push(Rollback { rewind, used, skips: skips.collect() });
         self.jumps.insert(rewind.step);
+        for counts in self.made_up_counts.values_mut() {
+            counts.push((rewind.step, count_after(counts, rewind.to)));
+        }
         self.rewind(rewind, digests);
     }
 
@@ -205,9 +243,11 @@ impl StepLog {
         self.jumps.insert(self.last.next());
     }
 
-    pub(super) fn skip(&mut self, batch: SkippedBatch) {
+    /// A batch that is not its group's next is passed over later.
+    pub(super) fn skip(&mut self, batch: SkippedBatch, is_next: bool) {
         assert_eq!(batch.step, self.last.next(), "a committed step keeps its batches");
-        self.skipped_at.entry(batch.group).or_default().push(batch.step);
+        self.skipped_at.entry(batch.group).or_default().extend(is_next.then_some(batch.step));
+        self.jumps.extend((!is_next).then_some(batch.step));
         self.skipped.push(batch);
     }
 
@@ -247,6 +287,10 @@ impl StepLog {
             self.first_digested = self.first_digested.next();
         }
     }
+}
+
+fn count_after(counts: &[(Step, u64)], step: Step) -> u64 {
+    counts[..counts.partition_point(|it| it.0 <= step)].last().map_or(0, |it| it.1)
 }
 
 #[cfg(test)]

@@ -225,7 +225,8 @@ impl CurrentStep {
         if let Some(gradients) = &mut self.gradients {
             gradients.add(group, gradient, loss);
             gradients.stop_asked_in = gradients.stop_asked_in.max(stop_asked_in);
-            gradients.passes.has_stand_in |= stop_asked_in == Some(gradients.passes.id.step);
+            let is_past_end = stop_asked_in == Some(gradients.passes.id.step);
+            gradients.passes.past_end.extend(is_past_end.then_some(group));
         }
     }
 
@@ -314,12 +315,17 @@ impl CurrentStep {
         let attempt = self.attempt.as_mut().filter(|it| it.stage() == Stage::Reduced)?;
         let (gradients, (generation, step)) = (self.gradients.as_ref()?, attempt.round);
         let took = gradients.took.unwrap_or_default();
+        // Only a report says which part was past the end of a stream, so the leader must wait for that.
+        let own = gradients
+            .passes
+            .own_outcome(slot.group)
+            .filter(|_| gradients.passes.past_end.is_empty());
         let vote = Vote {
             generation,
             step,
             digest,
             norm_squared: attempt.reduced().map_or(0.0, |it| it.norm_squared),
-            summary: gradients.passes.own_outcome(slot.group).and_then(PassOutcome::summary),
+            summary: own.and_then(PassOutcome::summary),
             loss: gradients.loss,
             took,
             excused: took.min(gradients.snapshot_delay + gradients.excused),

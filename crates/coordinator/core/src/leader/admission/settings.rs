@@ -10,9 +10,13 @@ use crate::{
     run_state::{Entry, RunState},
 };
 
-/// What hosts have reported for ranks whose settings the log does not have yet.
 #[derive(Default)]
-pub(super) struct UnloggedSettings(BTreeMap<HostId, (Rank, Settings)>);
+pub(super) struct UnloggedSettings {
+    /// What hosts have reported for ranks whose settings the log does not have yet.
+    by_host: BTreeMap<HostId, (Rank, Settings)>,
+    /// What the latest host has said.
+    counts_epochs: Option<bool>,
+}
 
 impl UnloggedSettings {
     pub fn note(&mut self, cx: &mut Context, host: HostId, rank: Rank, settings: Settings) {
@@ -24,21 +28,26 @@ impl UnloggedSettings {
             None => check_fit(run_state, rank, &settings),
         };
         if let Err(refusal) = verdict {
-            cx.tell(host, Notice::Refused(refusal));
-        } else if logged.is_none_or(|it| settings.completes(it))
+            return cx.tell(host, Notice::Refused(refusal));
+        }
+        self.counts_epochs = Some(settings.counts_epochs);
+        if logged.is_none_or(|it| settings.completes(it))
             && rank.0 < run_state.spec().hosts_per_group
         {
-            self.0.insert(host, (rank, settings));
+            self.by_host.insert(host, (rank, settings));
         }
     }
 
     /// The entry that must be in the log before a step is computed with these settings.
     pub fn log(&mut self, cx: &mut Context) -> Option<Entry> {
-        for (host, (rank, settings)) in std::mem::take(&mut self.0) {
+        for (host, (rank, settings)) in std::mem::take(&mut self.by_host) {
             self.note(cx, host, rank, settings);
         }
-        let (_, first) = self.0.values().next()?;
-        let alike = self.0.values().filter(|(_, settings)| settings == first);
+        let Some((_, first)) = self.by_host.values().next() else {
+            let news = self.counts_epochs.take().filter(|&it| it != cx.run_state.counts_epochs());
+            return news.map(Entry::CountsEpochs);
+        };
+        let alike = self.by_host.values().filter(|(_, settings)| settings == first);
         let mut ranks: Vec<_> = alike.map(|(rank, _)| *rank).collect();
         ranks.sort_unstable();
         ranks.dedup();
@@ -46,7 +55,7 @@ impl UnloggedSettings {
     }
 
     pub fn forget(&mut self, host: HostId) {
-        self.0.remove(&host);
+        self.by_host.remove(&host);
     }
 }
 

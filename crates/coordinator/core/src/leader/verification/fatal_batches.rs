@@ -49,8 +49,8 @@ const HOSTS_NAMED_MAX: usize = 8;
 pub(crate) struct FatalBatches {
     /// With whom each host last trained. When a report comes, spares may have the slots already.
     teams: BTreeMap<HostId, Arc<Team>>,
-    /// For each group, the latest of its batches that has ended a process.
-    fatal: BTreeMap<GroupId, Fatal>,
+    /// The batches that have ended a process, by group and number.
+    fatal: BTreeMap<(GroupId, u64), Fatal>,
     /// The hosts that were fenced in their own passes, with their batches, until they train again.
     fenced: BTreeMap<HostId, (GroupId, u64)>,
     /// The hosts that have crashed since they last trained. That may be known before they are fenced.
@@ -87,7 +87,6 @@ struct Team {
 }
 
 struct Fatal {
-    batch: u64,
     failure: Failure,
     /// The team of the first report, and the last committed step at the time. A process may take
     /// longer to exit than its successor takes to fail.
@@ -139,6 +138,9 @@ impl FatalBatches {
                 Change::Assigned { host, .. } => {
                     changed.extend(run_state.assignments().host(host).slot().map(|it| it.group));
                 }
+                Change::Committed { .. } => {
+                    self.fatal.retain(|&(group, batch), _| batch >= run_state.next_batch(group));
+                }
                 // The data or the script may have been repaired.
                 Change::Resumed | Change::Reopened | Change::ScriptEdited => self.fatal.clear(),
                 _ => {}
@@ -148,12 +150,15 @@ impl FatalBatches {
     }
 
     fn note_teams(&mut self, run_state: &RunState, groups: &GroupSet) {
-        if run_state.are_batches_fixed() && run_state.position() == run_state.committed() {
+        let has_others = run_state.are_batches_fixed() || !run_state.made_up().is_empty();
+        if has_others && run_state.position() == run_state.committed() {
             let are_whole = !run_state.has_pieces();
             for group in run_state.participants().iter() {
                 let parts = run_state.parts_of(group).filter(|_| are_whole);
-                self.given.insert(group, parts.map(|it| (it, run_state.next_batch(it))).collect());
+                self.given.insert(group, parts.map(|it| run_state.batch_in(it)).collect());
             }
+        } else if !has_others {
+            self.given.retain(|&group, _| !run_state.participants().contains(group));
         }
         for group in groups.iter().filter(|&it| run_state.participants().contains(it)) {
             let assignments = run_state.assignments();
@@ -178,12 +183,13 @@ impl FatalBatches {
                 self.count_fenced(run_state, host, Failure::Crash);
             }
             ScriptActivity::Pass { group, batch, is_caught: false } => {
+                let Some(batch) = batch_named(run_state, (group, batch)) else { return };
                 // Without a line there was no exception, as when a handler of SIGTERM exits.
                 if error.message.contains("device-side assert") {
-                    self.count(run_state, host, (group, batch), Failure::Assert);
+                    self.count(run_state, host, batch, Failure::Assert);
                 } else if error.origin.contains(':') {
                     let failure = Failure::Exception(error.origin.clone());
-                    self.count(run_state, host, (group, batch), failure);
+                    self.count(run_state, host, batch, failure);
                 }
             }
             _ => {}
@@ -210,7 +216,7 @@ impl FatalBatches {
             let hosts = view.members(group).filter(|&it| is_late || it == host);
             let is_open = |&of: &_| view.passes(host).is_none_or(|it| it.own_outcome(of).is_none());
             let of = run_state.parts_of(group).find(is_open).unwrap_or(group);
-            let batch = (of, run_state.next_batch(of));
+            let batch = run_state.batch_in(of);
             self.fenced.extend(hosts.filter(is_in_own_pass).map(|it| (it, batch)));
             if self.crashed.contains(&host) {
                 self.count_fenced(run_state, host, Failure::Crash);
@@ -220,7 +226,7 @@ impl FatalBatches {
             if fault.is_late_pass() && has_hung && !run_state.late_batches().passes(of).is_empty() {
                 self.count_fenced(run_state, host, Failure::Hang);
                 // These hosts have had all the time that a pass gets, so others get the next try.
-                let fatal = self.fatal.get_mut(&of).filter(|it| it.failure == Failure::Hang);
+                let fatal = self.fatal.get_mut(&batch).filter(|it| it.failure == Failure::Hang);
                 fatal.into_iter().for_each(|it| it.recurs = true);
             }
         }
@@ -250,18 +256,17 @@ impl FatalBatches {
         let (group, batch) = of;
         // A failure in a check or a trial says nothing against a batch that its own group computes.
         let was_given = |by| self.given.get(&by).map_or(by == group, |it| it.contains(&of));
-        let is_own = |it: &&Arc<Team>| was_given(it.group) && is_next(run_state, group, batch);
+        let is_own = |it: &&Arc<Team>| was_given(it.group) && part_with(run_state, of).is_some();
         let Some(team) = self.teams.get(&host).filter(is_own) else { return };
         // The other ranks may raise something else when one has gone.
         let is_assert = failure == Failure::Assert;
-        let stands = |it: &Fatal| it.batch == batch && (it.failure == failure || !is_assert);
-        let earlier = self.fatal.remove(&group);
+        let stands = |it: &Fatal| it.failure == failure || !is_assert;
+        let earlier = self.fatal.remove(&of);
         // A stand-in has just got through a batch of its own.
-        let is_stand_in = team.group != group;
+        let is_stand_in = self.given.get(&team.group).is_some_and(|it| it.first() != Some(&of));
         let is_the_batchs =
             is_assert || is_stand_in || team.has_trained || team.first_batch < batch;
         let new = Fatal {
-            batch,
             failure: failure.clone(),
             first: (team.clone(), run_state.committed()),
             latest: Vec::new(),
@@ -271,7 +276,7 @@ impl FatalBatches {
             is_the_batchs,
             vain: VainTries::default(),
         };
-        let fatal = self.fatal.entry(group).or_insert(earlier.filter(stands).unwrap_or(new));
+        let fatal = self.fatal.entry(of).or_insert(earlier.filter(stands).unwrap_or(new));
         if fatal.failure != failure || fatal.latest.iter().any(|it| Arc::ptr_eq(it, team)) {
             return;
         }
@@ -301,11 +306,8 @@ impl FatalBatches {
 
     /// The groups whose next batches have failed again and again.
     pub fn groups(&self, run_state: &RunState) -> GroupSet {
-        let open = self
-            .fatal
-            .iter()
-            .filter(|(group, it)| it.recurs && is_next(run_state, **group, it.batch));
-        open.map(|(&group, _)| group).collect()
+        let open = self.fatal.iter().filter(|&(&batch, it)| it.recurs && is_next(run_state, batch));
+        open.map(|(&(group, _), _)| group).collect()
     }
 
     /// Halts a run that a batch or a machine keeps from committing, if nothing can tell which it is.
@@ -314,20 +316,21 @@ impl FatalBatches {
             run_state.spec().timeouts.step_retry * PATIENCE,
             GroupSet::from_iter(self.proven(run_state)),
         );
-        let (group, fatal) = self.fatal.iter_mut().find_map(|(&group, fatal)| {
+        let (batch, fatal) = self.fatal.iter_mut().find_map(|(&batch, fatal)| {
             let vain = &mut fatal.vain;
             let is_due = std::mem::take(&mut vain.is_news)
                 && now > *vain.since.get_or_insert(now) + patience
                 && vain.count >= VAIN_TRIES_MAX
                 && vain.after == run_state.committed();
-            (is_due && !proven.contains(group)).then_some((group, fatal))
+            (is_due && !proven.contains(part_with(run_state, batch)?)).then_some((batch, fatal))
         })?;
+        let (group, batch) = run_state.name_in_script(batch);
         let hosts = fatal.latest.last()?.hosts.iter().take(HOSTS_NAMED_MAX);
         let names = Vec::from_iter(hosts.map(|&it| &*run_state.assignments().host(it).name));
         let cause = format!(
             "batch {} of {group} has ended its process {} times in a row at step {}, last in the group \
              of {}",
-            fatal.batch,
+            batch,
             fatal.vain.count,
             run_state.committed().next(),
             names.join(", ")
@@ -359,7 +362,7 @@ impl FatalBatches {
         }
     }
 
-    /// The groups whose next batches are to be skipped.
+    /// The parts whose batches are to be skipped.
     pub fn proven(&self, run_state: &RunState) -> impl Iterator<Item = GroupId> {
         let has_no_suspect = |it: &Fatal| {
             if is_one_machine(run_state) { it.hosts.is_empty() } else { it.machines.is_empty() }
@@ -370,13 +373,10 @@ impl FatalBatches {
     /// Has spares take the slots of hosts that could still be the cause. This blames nobody. A slot
     /// changes hands once for each failure, because the spare may be of the same machine.
     pub fn wants_spares(&self, run_state: &RunState) -> impl Iterator<Item = Suspicion> {
-        let hosts = self.recurring(run_state).flat_map(move |(group, fatal)| {
-            let members = fatal
-                .latest
-                .last()
-                .into_iter()
-                .flat_map(|it| &it.hosts)
-                .zip(run_state.assignments().members(group));
+        let hosts = self.recurring(run_state).flat_map(move |(part, fatal)| {
+            let team = fatal.latest.last().filter(|it| it.group == part).into_iter();
+            let members =
+                team.flat_map(|it| it.hosts.iter().zip(run_state.assignments().members(it.group)));
             let stayed = members.filter(|&(&then, &now)| now == Some(then)).map(|it| it.0);
             stayed.filter(move |&&host| fatal.suspects(run_state, host))
         });
@@ -412,10 +412,11 @@ impl FatalBatches {
                 && assignments.host(host).blamed.is_none()
                 && !assignments.host(host).trust.is_untried
         };
-        let (group, other) = self.fatal.iter().find_map(|(&group, fatal)| {
+        let (group, other) = self.fatal.iter().find_map(|(&batch @ (group, _), fatal)| {
             let has_passed = passed.contains(group);
             let is_open = is_quiet
                 && at_risk.contains(group)
+                && is_next(run_state, batch)
                 && (has_passed || passed.is_empty() && !run_state.participants().contains(group))
                 && view.is_every_rank(group, is_staying)
                 && (has_passed || !view.members(group).any(is_computing))
@@ -458,10 +459,8 @@ impl FatalBatches {
     }
 
     fn recurring(&self, run_state: &RunState) -> impl Iterator<Item = (GroupId, &Fatal)> {
-        let all = self.fatal.iter().map(|(&group, fatal)| (group, fatal));
-        all.filter(|&(group, it)| {
-            it.recurs && it.is_the_batchs && is_next(run_state, group, it.batch)
-        })
+        let recurring = self.fatal.iter().filter(|(_, it)| it.recurs && it.is_the_batchs);
+        recurring.filter_map(|(&batch, fatal)| Some((part_with(run_state, batch)?, fatal)))
     }
 }
 
@@ -471,8 +470,21 @@ fn processes(run_state: &RunState, group: GroupId) -> Vec<Incarnation> {
     hosts.map(|&it| assignments.host(it).peer.incarnation).collect()
 }
 
-fn is_next(run_state: &RunState, group: GroupId, batch: u64) -> bool {
+fn is_next(run_state: &RunState, (group, batch): (GroupId, u64)) -> bool {
     group.0 < run_state.spec().groups && run_state.next_batch(group) == batch
+}
+
+/// The part of the step in flight that has this batch, or would have it if its group were present.
+fn part_with(run_state: &RunState, batch: (GroupId, u64)) -> Option<GroupId> {
+    let mut parts = run_state.made_up().iter().map(|it| it.part).chain([batch.0]);
+    parts.find(|&it| batch.0.0 < run_state.spec().groups && run_state.batch_in(it) == batch)
+}
+
+/// The batch that a script calls so, if the step after the last committed one may have it.
+fn batch_named(run_state: &RunState, name: (GroupId, u64)) -> Option<(GroupId, u64)> {
+    let parts =
+        (run_state.position() == run_state.committed()).then(|| run_state.possible_parts())?;
+    parts.iter().map(|it| run_state.batch_in(it)).find(|&it| run_state.name_in_script(it) == name)
 }
 
 /// In a run on one machine, another host is as far away as the work can go.

@@ -34,7 +34,7 @@ impl StuckStreams {
                 && let Some(group) = view.group(fault.host)
             {
                 let of = view.run_state.batches_in_hand(group).pop().unwrap_or(group);
-                self.insert(view.run_state, of, "takes too long".into());
+                self.insert(view.run_state, view.run_state.batch_in(of).0, "takes too long".into());
             }
         }
     }

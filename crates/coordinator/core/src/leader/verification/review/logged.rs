@@ -201,7 +201,7 @@ impl Comparison {
 /// The norm of a result, unless its pass has failed or had [no real batch](spareline_protocol::Passes).
 fn comparable_norm(view: View, result: &GroupResult) -> Option<f64> {
     let mut passes = view.members(result.by).filter_map(|host| view.passes(host));
-    result.norm().filter(|_| !passes.any(|it| it.has_stand_in))
+    result.norm().filter(|_| passes.all(|it| it.past_end.is_empty()))
 }
 
 fn refusal(view: View, error: f64) -> Refusal {

@@ -89,7 +89,8 @@ pub(crate) fn review(view: View, step: &StepResults) -> Need {
     if view.run_state.is_repeating_passes() {
         return Need::Entry(Box::new(logged::judge(view)));
     }
-    if let Some(entry) = trial::end_after_failure(view, step) {
+    if let Some(entry) = end_of_stream(view, step).or_else(|| trial::end_after_failure(view, step))
+    {
         return Need::Entry(Box::new(entry));
     }
     let verdicts = Verdicts::of(view, step);
@@ -108,6 +109,17 @@ pub(crate) fn review(view: View, step: &StepResults) -> Need {
         membership.tried = verdicts.tried();
     }
     Need::Entry(Box::new(entry))
+}
+
+/// Keeps a stream's end from ending the run, while some group has yet to get that far.
+fn end_of_stream(view: View, step: &StepResults) -> Option<Entry> {
+    let has_ended = |batch: &&Batch| {
+        let mut passes = view.members(batch.own().by).filter_map(|host| view.passes(host));
+        view.run_state.is_behind_end_of_stream(batch.part.group)
+            && passes.any(|it| it.past_end.contains(&batch.part.group))
+    };
+    let parts = GroupSet::from_iter(step.batches.iter().filter(has_ended).map(|it| it.part.group));
+    (!parts.is_empty()).then(|| entry(view, Review::EndOfStream(parts), &[]))
 }
 
 /// Starts the checks of a step without the groups that are late with their own batches. A group
@@ -193,7 +205,8 @@ impl<'a> Verdicts<'a> {
             spent + (run_state.reviews().deferred.len() + skips.len()) as u64 <= budget;
         let is_possible = membership.participants.len() >= view.quorum()
             && keeps_a_checker(view, &membership.participants)
-            && !run_state.are_batches_fixed();
+            && !run_state.are_batches_fixed()
+            && run_state.made_up().is_empty();
         (!skips.is_empty() && is_affordable && is_possible && !self.must_retry()).then(|| {
             let review = Review::Defer(skips);
             Entry::Review { generation: run_state.generation(), review, membership }

@@ -144,9 +144,9 @@ impl StepResults {
         };
         let (ordinary, mut able) =
             (groups(&|it| limits.is_plausible(it)), groups(&|it| it.norm().is_some()));
-        if view.run_state.position() < view.run_state.committed() {
+        if view.run_state.are_batches_fixed() {
             let busy = view.run_state.round().parts().map(|(_, by)| by).collect();
-            let idle = view.run_state.participants().without(&busy);
+            let idle = view.run_state.contributors().without(&busy);
             // Such a group has no batch with which to show that a failed check was not its fault.
             controls.extend(idle.iter().map(|group| (group, false)));
             able.extend(idle.iter());

@@ -1,0 +1,173 @@
+//! Lets an elastic run that counts epochs train on the batches that its groups have missed.
+//!
+//! Epochs have a fixed number of steps, in which a group that has sat out would never reach its last
+//! batches. So some steps have further parts, which [make those up](MadeUp).
+//!
+//! - **The run's last steps** have the batches of absent groups too, and deal the missed ones to all
+//!   groups. They begin as late as two passes in each group allow. Until then a fault costs what it does
+//!   in any elastic run.
+//! - **A stream** is slow to seek in, so a group that is back makes up one batch of its own in each step.
+//! - **A stream's end** is not known before a group meets it. What is missing then takes further steps.
+
+use spareline_protocol::{GlobalBatch, GroupId, GroupSet, RestoreId, Step};
+
+use super::{
+    RunState,
+    catch_up::{CatchUp, MadeUp, first_share},
+};
+
+impl RunState {
+    /// See [`spareline_protocol::Settings::counts_epochs`].
+    pub fn counts_epochs(&self) -> bool {
+        self.plan.counts_epochs
+    }
+
+    /// The batches that the step in flight makes up.
+    pub fn made_up(&self) -> &[MadeUp] {
+        match self.position < self.committed() {
+            true => self.steps.made_up(self.position.next()),
+            false => self.decided().map_or(&[], |it| &it.made_up),
+        }
+    }
+
+    /// The batch in this part of the step in flight: its group, and its number in that group.
+    pub fn batch_in(&self, part: GroupId) -> (GroupId, u64) {
+        match self.made_up().iter().find(|it| it.part == part) {
+            Some(it) => (it.of, self.next_batch(it.of) + it.ahead),
+            None => (part, self.next_batch(part)),
+        }
+    }
+
+    /// The parts that the step in flight has, or would have if their groups were present.
+    pub fn possible_parts(&self) -> GroupSet {
+        self.with_made_up(self.spec.group_ids().collect())
+    }
+
+    /// Whether some group has yet to get as far as this part, for which a stream has no batch.
+    pub fn is_behind_end_of_stream(&self, part: GroupId) -> bool {
+        let is_behind = |it| self.used_batches_of(it) < self.used_before(part);
+        self.catches_up() && self.reads_a_stream() && self.spec.group_ids().any(is_behind)
+    }
+
+    /// Call this before all passes start over. A batch that is made up early can wait for its turn.
+    pub(super) fn note_end_of_stream(&mut self, parts: &GroupSet) {
+        let is_due = |&it: &GroupId| self.due_groups().is_some() || self.batch_in(it).0 == it;
+        let lengths = parts.iter().filter(is_due).map(|it| self.used_before(it));
+        self.catch_up.stream_length = lengths.chain(self.catch_up.stream_length).min();
+    }
+
+    /// See [`CatchUp::groups`].
+    pub(super) fn due_groups(&self) -> Option<&GroupSet> {
+        self.decided()?.groups.as_ref()
+    }
+
+    pub(super) fn with_made_up(&self, mut parts: GroupSet) -> GroupSet {
+        parts.extend(self.made_up().iter().map(|it| it.part));
+        parts
+    }
+
+    /// Follows every entry. Each try at a step is decided once, when it begins.
+    pub(super) fn update_catch_up(&mut self) {
+        if self.ending.is_some() || self.catch_up.at.0 != self.restore {
+            self.catch_up = CatchUp::default();
+        }
+        if self.participants.is_empty() {
+            return;
+        }
+        if self.decided().is_none() {
+            let (groups, made_up) = self.choose_batches();
+            if groups.is_some() {
+                // Stand-ins try those batches now, and the review of their passes decides.
+                self.reviews.deferred.clear();
+            }
+            self.catch_up = CatchUp { at: self.this_try(), groups, made_up, ..self.catch_up };
+        } else if self.catch_up.groups.is_none() {
+            let present = self.contributors();
+            self.catch_up.made_up.retain(|it| present.contains(it.of));
+        }
+    }
+
+    fn this_try(&self) -> (RestoreId, Step, u32) {
+        (self.restore, self.position.next(), self.reviews.retry)
+    }
+
+    fn decided(&self) -> Option<&CatchUp> {
+        Some(&self.catch_up).filter(|it| it.at == self.this_try())
+    }
+
+    fn catches_up(&self) -> bool {
+        self.counts_epochs()
+            && self.spec.global_batch == GlobalBatch::Elastic
+            && self.position == self.committed()
+    }
+
+    fn choose_batches(&self) -> (Option<GroupSet>, Vec<MadeUp>) {
+        if !self.catches_up() {
+            return Default::default();
+        }
+        let is_skipped = |of, ahead| self.is_spent(of, self.next_batch(of) + ahead);
+        let missed = self.missed_batches();
+        if let Some((left, steps)) = self.last_batches(&missed) {
+            let (groups, made_up) = first_share(&left, steps, is_skipped);
+            return (Some(groups), made_up);
+        } else if !self.reads_a_stream() || self.reviews.retry > 0 {
+            return Default::default();
+        }
+        // If the further batch has cost a group its last step, the one before it must commit alone.
+        let has_trained = |it| self.steps.groups(self.position).is_some_and(|all| all.contains(it));
+        let present = self.contributors();
+        let behind = present.iter().filter(|&it| missed[it.index()] > 0);
+        let able = behind.filter(|&it| has_trained(it) && !is_skipped(it, 1));
+        let made_up = |of: GroupId| MadeUp { part: GroupId(self.spec.groups + of.0), of, ahead: 1 };
+        (None, able.map(made_up).collect())
+    }
+
+    /// How many batches each group has left, and for how many steps, once those can wait no longer.
+    fn last_batches(&self, missed: &[u64]) -> Option<(Vec<u64>, u64)> {
+        let steps = self.last_step().map(|it| it.0.saturating_sub(self.position.0).max(1));
+        let groups = u64::from(self.spec.groups);
+        if let Some(length) = self.catch_up.stream_length {
+            let left = |it| length.saturating_sub(self.used_batches_of(it));
+            let left = Vec::from_iter(self.spec.group_ids().map(left));
+            let total: u64 = left.iter().sum();
+            return (total > 0).then(|| (left, (total / groups).clamp(1, steps.unwrap_or(total))));
+        }
+        let (steps, passes) = (steps?, 2 * self.participants.len() as u64);
+        let room = (steps - 1).saturating_mul(passes.saturating_sub(groups).max(1));
+        let is_due = steps == 1 || missed.iter().sum::<u64>() > room;
+        is_due.then(|| (missed.iter().map(|it| it + steps).collect(), steps))
+    }
+
+    /// For each group, by how many batches it is behind a run without faults. A resize deals out what
+    /// was missing before it, like all other batches.
+    fn missed_batches(&self) -> Vec<u64> {
+        let used = || self.spec.group_ids().map(|it| self.used_batches_of(it));
+        if self.last_step().is_none() {
+            let most = used().max().unwrap_or(0);
+            return used().map(|it| most - it).collect();
+        }
+        let (mut steps, mut due, mut before) = (0, 0, vec![0; self.spec.groups as usize]);
+        for (after, groups, reached) in self.plan.resizes.stages(self.position.next()) {
+            let until = self.steps.steps_with_batches(after);
+            (steps, due) = (until, due + (until - steps) * groups);
+            let used = |(it, reached)| reached - self.steps.skips_until(after, GroupId(it));
+            before = (0..).zip(reached).map(used).collect();
+        }
+        let (earlier, groups) = (due.saturating_sub(before.iter().sum()), self.spec.groups.into());
+        let steps = self.steps.steps_with_batches(self.position) - steps;
+        let share = |nth: u64| earlier.saturating_sub(nth).div_ceil(groups);
+        let due = (0..).zip(before).map(|(nth, before)| before + steps + share(nth));
+        due.zip(used()).map(|(due, used)| due.saturating_sub(used)).collect()
+    }
+
+    /// How many of the group's batches the steps so far have taken.
+    pub(super) fn used_batches_of(&self, group: GroupId) -> u64 {
+        let made_up = self.steps.made_up_until(self.position, group);
+        self.position.0 - self.absences[group.index()] + made_up
+    }
+
+    fn used_before(&self, part: GroupId) -> u64 {
+        let (group, batch) = self.batch_in(part);
+        self.used_batches_of(group) + batch - self.next_batch(group)
+    }
+}
