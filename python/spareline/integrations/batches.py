@@ -70,7 +70,10 @@ class TrainingData:
     def source(self, *, counts_epochs: bool) -> DataLoader[Any] | Stream:
         """A source for `Run.train`, each of whose batches is a step's list of micro-batches."""
         if isinstance(self.dataset, IterableDataset):
-            return Stream(self.loader, microbatches=self.accumulation)
+            stream = Stream(self.loader, microbatches=self.accumulation)
+            if counts_epochs:
+                setattr(stream, COUNTS_EPOCHS, True)
+            return stream
         loader = copy.copy(self.loader)
         # A DataLoader refuses assignments to these attributes.
         vars(loader).update(

@@ -22,6 +22,10 @@ pub struct Log<'a> {
     pub rollbacks: BTreeMap<Step, Rollback>,
     /// The number of groups that the run began with, if its global batch is constant.
     pub constant_groups: Option<u32>,
+    /// The groups whose batches a step has, if others have computed it.
+    pub batches_of: BTreeMap<Step, &'a Vec<Group>>,
+    /// The group of each further batch in a step, with which a run makes up what it has missed.
+    pub made_up: BTreeMap<Step, &'a Vec<Group>>,
     /// The number of groups from each of these steps on.
     pub resizes: BTreeMap<Step, u32>,
     /// The run's `min_groups` before each of these steps, and from it on.
@@ -111,7 +115,9 @@ impl<'a> Log<'a> {
     fn learn(&mut self, event: &'a Event) {
         let seen = Seen::of(event);
         match &event.kind {
-            Kind::Committed { step, groups } => {
+            Kind::Committed { step, groups, batches_of, made_up } => {
+                self.batches_of.extend((!batches_of.is_empty()).then_some((*step, batches_of)));
+                self.made_up.extend((!made_up.is_empty()).then_some((*step, made_up)));
                 self.commit(*step, groups).seen.get_or_insert(seen).merge(seen);
             }
             Kind::Checkpoint { step, shards } => {
@@ -169,8 +175,15 @@ impl<'a> Log<'a> {
         let resized = self.resizes.range(..=step).next_back().map(|it| *it.1);
         Some(match self.constant_groups.filter(|_| !present.is_empty()) {
             Some(at_first) => (0..resized.unwrap_or(at_first)).collect(),
-            None => present.clone(),
+            None => sorted(self.batches_of.get(&step).unwrap_or(&present)),
         })
+    }
+
+    /// Whether the step has fewer batches than groups, and none of this one. A stream's last step may.
+    pub fn may_be_idle(&self, step: Step, group: Group) -> bool {
+        let made_up = self.made_up.get(&step).map_or(0, |it| it.len());
+        let is_short = |of: &[Group]| of.len() + made_up < self.commits[&step].groups.len();
+        self.batches_of.get(&step).is_some_and(|of| is_short(of) && !of.contains(&group))
     }
 
     /// Gives each group of the steps 1, 2, ... the next of its batches that was not skipped.
@@ -188,7 +201,7 @@ impl<'a> Log<'a> {
                     next.entry(group).and_modify(|it| *it = batch.max(*it)).or_insert(batch);
                 }
             }
-            let take = |&group: &Group| {
+            let mut take = |&group: &Group| {
                 let next = next.entry(group).or_default();
                 while self.is_skipped((group, *next), step) {
                     *next += 1;
@@ -196,7 +209,8 @@ impl<'a> Log<'a> {
                 *next += 1;
                 (group, *next - 1)
             };
-            numbered.push(groups.iter().map(take).collect());
+            numbered.push(groups.iter().map(&mut take).collect());
+            self.made_up.get(&step).copied().into_iter().flatten().for_each(|it| _ = take(it));
             if self.rewinds.values().any(|&to| to == step) {
                 after_targets.insert(step, next.clone());
             }

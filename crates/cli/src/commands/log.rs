@@ -100,6 +100,7 @@ mod tests {
     #[test]
     fn an_eviction_stands_before_the_steps_that_lack_its_group() {
         let span = |first, last, groups| Span {
+            made_up: Vec::new(),
             first: Step(first),
             t: (first > 1).then_some(1_800_000_002),
             last: Step(last),

@@ -213,7 +213,7 @@ class Loop:
             for callback in self._checkpointers():
                 linking.enter_context(replaced(callback, "_link_checkpoint", self._link))
             try:
-                source = self._data.source(counts_epochs=self._trainer.max_steps == -1)
+                source = self._data.source(counts_epochs=self._trainer.max_steps != self._last_step)
                 self.run.train(self._step, source, steps=self._last_step)
             finally:
                 self.is_running = False

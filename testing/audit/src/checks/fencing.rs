@@ -88,7 +88,8 @@ pub fn contributions(&Evidence { run, record, log, .. }: &Evidence) -> Check {
                 // A replacement applies the steps of a slot for which another host still
                 // contributes.
                 let rivals = claims.get(&(slot, step.saturating_sub(1))).map_or(0, Vec::len) > 1;
-                check.require(!listed || replay.is_some() || rivals || run.partial, || {
+                let is_owed = listed && !log.may_be_idle(step, slot.group);
+                check.require(!is_owed || replay.is_some() || rivals || run.partial, || {
                     format!("step {step} lists {slot}, but {name}, its only host, added nothing")
                 });
             } else if !listed && replay.is_none() {

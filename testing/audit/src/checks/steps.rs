@@ -12,7 +12,7 @@ pub fn once(&Evidence { record, .. }: &Evidence) -> Check {
     let mut check = Check::new("all accounts of a step name the same groups and log index");
     let mut accounts = BTreeMap::new();
     for (name, event) in record.events() {
-        let Kind::Committed { step, groups } = &event.kind else { continue };
+        let Kind::Committed { step, groups, .. } = &event.kind else { continue };
         let (index, groups) = (event.index, sorted(groups));
         let (first, its_index, its_groups) =
             accounts.entry(step).or_insert_with(|| (name, index, groups.clone()));

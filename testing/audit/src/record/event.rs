@@ -80,6 +80,10 @@ pub enum Kind {
     Committed {
         step: Step,
         groups: Vec<Group>,
+        #[serde(default)]
+        batches_of: Vec<Group>,
+        #[serde(default)]
+        made_up: Vec<Group>,
     },
     Checkpoint {
         step: Step,

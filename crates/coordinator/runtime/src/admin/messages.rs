@@ -163,8 +163,11 @@ pub struct Span {
     pub events: Vec<PlanEvent>,
     /// The batches that were skipped just before `first`. A skip always begins a span.
     pub skipped: Vec<SkippedBatch>,
-    /// Each group's count of batches after `first`, if a rollback has moved those. Otherwise empty.
+    /// Each group's count of batches after `first` but for `made_up`, if that does not follow from the
+    /// steps and skips before. Otherwise empty.
     pub batches: Vec<u64>,
+    /// The further batches of `first`, each by its group and by how far it is ahead of that group's own.
+    pub made_up: Vec<(GroupId, u64)>,
     /// If `first` is a rollback, how many steps it has taken back.
     pub redone_steps: Option<u64>,
 }
@@ -202,6 +205,10 @@ pub fn write_steps(log: &[Span], mut out: impl io::Write) -> io::Result<()> {
             if step == span.first && !span.skipped.is_empty() {
                 let groups = Vec::from_iter(span.skipped.iter().map(|it| it.group));
                 write!(out, r#","skipped":{}"#, serde_json::to_string(&groups)?)?;
+            }
+            if step == span.first && !span.made_up.is_empty() {
+                let named = span.made_up.iter().map(|(it, ahead)| (it, used[it] - 1 + ahead));
+                write!(out, r#","made_up":{}"#, serde_json::to_string(&Vec::from_iter(named))?)?;
             }
             for event in span.events.iter().filter(|event| event.step == step) {
                 // It is an object with one field, such as `rewound_to`.
@@ -244,7 +251,17 @@ mod tests {
         let (groups, mut out) = (vec![GroupId(0)], Vec::new());
         let (batches, events) = (Vec::new(), Vec::new());
         write_steps(
-            &[Span { first, t: None, last, groups, events, skipped, batches, redone_steps: None }],
+            &[Span {
+                first,
+                t: None,
+                last,
+                groups,
+                events,
+                skipped,
+                batches,
+                made_up: vec![],
+                redone_steps: None,
+            }],
             &mut out,
         )
         .unwrap();

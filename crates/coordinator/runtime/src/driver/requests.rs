@@ -208,6 +208,10 @@ fn spans(run_state: &RunState) -> Vec<Span> {
     let lasts = firsts.iter().skip(1).map(|next| next.previous()).chain([steps.last()]);
     let span = |(&first, last)| {
         let from = &skipped[skipped.partition_point(|it| it.step < first)..];
+        let reached = steps.jumps().get(&first).map_or(vec![], |&it| run_state.batches_after(it));
+        let made_up = |group| {
+            steps.made_up(first).iter().rfind(|it| it.of.0 == group).map_or(0, |it| it.ahead)
+        };
         Span {
             first,
             t: run_state.annals().time_of(first),
@@ -220,10 +224,8 @@ fn spans(run_state: &RunState) -> Vec<Span> {
                 .copied()
                 .collect(),
             skipped: from.iter().copied().take_while(|it| it.step == first).collect(),
-            batches: steps
-                .jumps()
-                .get(&first)
-                .map_or(Vec::new(), |&it| run_state.batches_after(it)),
+            batches: (0..).zip(reached).map(|(it, count)| count - made_up(it)).collect(),
+            made_up: steps.made_up(first).iter().map(|it| (it.of, it.ahead)).collect(),
             redone_steps: steps
                 .rollbacks()
                 .find(|it| it.step == first)

@@ -163,7 +163,7 @@ impl Storage {
             digests: &|step| run_state.steps().digests(step),
             step_log: &|step| run_state.steps().spans_with_batches(step),
             updates: &|step| run_state.updates_after(step),
-            skips: &|step, group| run_state.steps().skips_until(step, group),
+            skips: &|step, group| run_state.batches_out_of_turn(step, group),
             undealt: &|step, reached| run_state.undealt_batches(step, &reached),
             used: &|step, reached| run_state.used_batches(step, &reached),
         };
