@@ -14,6 +14,7 @@ mod global_batch;
 mod hangs;
 mod last_step;
 mod lateness;
+mod live_copies;
 mod networks;
 mod old_disks;
 mod open_bugs;

@@ -71,10 +71,11 @@ async fn wait(
         let Status { checkpoints, term, current, warnings, summary, .. } =
             client.status(Detail::Summary).await?;
         let saved = |tier| saved_step(tier, wanted, current);
-        let on_disks = saved(checkpoints.disks);
-        // The log's word is not enough, because the store may have been emptied since.
-        let is_confirmed =
-            current && asked_in_term == Some(term) && !checkpoints.is_confirming_store;
+        // The log's word is not enough, because disks may have been lost or the store emptied since.
+        let has_looked = current && asked_in_term == Some(term);
+        let on_disks =
+            saved(checkpoints.disks).filter(|it| has_looked && !checkpoints.fragile.contains(it));
+        let is_confirmed = has_looked && !checkpoints.is_confirming_store;
         let in_store = checkpoints.store.and_then(saved).filter(|_| is_confirmed);
         if let Some(step) = if args.durable { in_store } else { on_disks.max(in_store) } {
             return Ok(step);

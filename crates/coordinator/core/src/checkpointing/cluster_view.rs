@@ -28,6 +28,8 @@ pub struct ClusterView<'a> {
     pub position: Step,
     /// The last committed step.
     pub committed: Step,
+    /// The last committed step when the run last ended.
+    pub ended_at: Step,
     /// The run's rewinds.
     pub rewinds: &'a Rewinds,
     /// The run's record, as of `log_id`.

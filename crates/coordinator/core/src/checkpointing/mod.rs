@@ -264,7 +264,7 @@ impl CheckpointManager {
             Some(_) if !self.occupied.contains(&checkpoint.step) => {
                 checkpoint.is_durable() && cluster.catalog.record() == RecordState::Written
             }
-            _ => checkpoint.is_complete() && self.is_on_live_disks(cluster, checkpoint),
+            _ => checkpoint.is_complete() && self.is_spread(cluster, checkpoint),
         };
         let is_pointless = cluster.position == Step(0)
             || !cluster.has_two_disks()

@@ -41,6 +41,7 @@ impl Proposals {
                 catalog.get(step).is_some_and(|c| c.unseen_in.contains(&tier))
             }
             CatalogEntry::Gone(ref processes) => catalog.gone() != processes,
+            CatalogEntry::FragileAtEnd(ref steps) => catalog.fragile_at_end() != steps,
             CatalogEntry::Expire { step, tier } => catalog.may_expire(step, tier),
             CatalogEntry::Moved { step, ref holders } => catalog.get(step).is_some_and(|c| {
                 holders.iter().any(|(id, now)| c.shard(*id).is_some_and(|was| was.holders != *now))
@@ -96,6 +97,10 @@ impl Proposals {
 
     pub fn is_noting_gone(&self) -> bool {
         self.entries().any(|entry| matches!(entry, CatalogEntry::Gone(_)))
+    }
+
+    pub fn is_noting_fragile(&self) -> bool {
+        self.entries().any(|entry| matches!(entry, CatalogEntry::FragileAtEnd(_)))
     }
 
     pub fn is_moving(&self) -> bool {

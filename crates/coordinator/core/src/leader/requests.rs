@@ -13,10 +13,7 @@ use super::{
     membership::check_drain,
     recovery::PendingRewind,
 };
-use crate::{
-    checkpointing::CheckpointManager,
-    run_state::{Entry, RunState, Tier},
-};
+use crate::run_state::{Entry, RunState, Tier};
 
 const COMMANDS_WAITING_MAX: usize = 4096;
 
@@ -145,8 +142,7 @@ impl Leader {
         let done = Action::Answer(id, Ok(()));
         let entry = match issued.command.clone() {
             Command::Save => {
-                cx.storage.checkpoints.request_save();
-                cx.with_cluster(CheckpointManager::confirm_store);
+                cx.storage.on_save_command(cx.hosts.view(cx.now, run_state));
                 return cx.act(done);
             }
             // If the log lists nothing in the store, this only declares the store new.

@@ -82,8 +82,16 @@ impl Leader {
     /// A run that has ended has no hosts to ask, and goes by its log.
     pub fn durable_step(&self, now: Now, run_state: &RunState) -> Step {
         match run_state.ending() {
-            Some(_) => run_state.durable_step(),
+            Some(_) => run_state.durable_step_at_end(),
             None => self.shared.storage.durable_step(self.view(now, run_state)),
+        }
+    }
+
+    /// The newest checkpoints that would not survive the loss of one more machine, domain or rank.
+    pub fn fragile_checkpoints(&self, run_state: &RunState) -> Vec<Step> {
+        match run_state.ending() {
+            Some(_) => run_state.catalog().fragile_at_end().to_vec(),
+            None => self.shared.storage.fragile_checkpoints().to_vec(),
         }
     }
 

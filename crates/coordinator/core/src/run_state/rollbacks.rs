@@ -65,6 +65,11 @@ impl RunState {
         host.index() < self.rollbacks.known_hosts
     }
 
+    /// The last committed step when the run last ended.
+    pub fn ended_at(&self) -> Step {
+        self.rollbacks.ended_at
+    }
+
     /// Whether the host may have had a slot in this committed step.
     pub fn may_have_worked_in(&self, host: HostId, step: Step) -> bool {
         let left_at = self.rollbacks.left_slot_at.get(&host).copied().unwrap_or_default();
@@ -93,6 +98,17 @@ impl RunState {
     /// which are, and [`Leader::durable_step`](crate::leader::Leader::durable_step) goes by that.
     pub fn durable_step(&self) -> Step {
         self.reach_of_replay(self.replay_start(), |it| self.stored_sums.get(it).is_some())
+    }
+
+    /// The same for a run that has ended. If its stop has found the newest checkpoints short of copies,
+    /// the sums that they cover are in doubt too.
+    pub fn durable_step_at_end(&self) -> Step {
+        let mut saved = self.catalog.restorable().rev().map(|it| it.step).peekable();
+        let is_fragile = |step: &Step| self.catalog.fragile_at_end().contains(step);
+        match saved.peek().is_some_and(is_fragile) {
+            true => saved.find(|it| !is_fragile(it)).unwrap_or_default(),
+            false => self.durable_step(),
+        }
     }
 
     /// What the host has in common with others that may fail with it.
@@ -283,8 +299,9 @@ impl RunState {
     }
 
     fn is_last_step_saved(&self) -> bool {
+        let (newest, fragile) = (self.catalog.restorable().next_back(), self.catalog.fragile_at_end());
         self.replay_start() == self.committed()
-            && self.catalog.restorable().next_back().is_some_and(|it| it.is_complete())
+            && newest.is_some_and(|it| it.is_complete() && !fragile.contains(&it.step))
     }
 
     /// An earlier order to roll back cannot have meant this step, and lapses.

@@ -113,6 +113,7 @@ impl StatusBuilder<'_> {
             }
             if let (Some(leader), Ok((_, now))) = (leader, self.coordinator) {
                 status.durable_step = leader.durable_step(now, run_state);
+                status.checkpoints.fragile = leader.fragile_checkpoints(run_state);
             }
             status.warnings = self.warnings(&status, run_state);
         }
@@ -398,6 +399,7 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
         steps_without_stored_sum: run_state.steps_without_stored_sum(),
         is_store_outdated: run_state.spec().store.is_some()
             && run_state.catalog().record() == RecordState::Outdated,
+        fragile: (run_state.ending().map(|_| run_state.catalog().fragile_at_end().to_vec())).unwrap_or_default(),
         is_confirming_store: false,
         is_store_unchecked: false,
         store_location: run_state.spec().store.clone(),

@@ -474,6 +474,9 @@ pub struct Checkpoints {
     pub disks: TierStatus,
     /// The tier in the store, or `None` if the run has no store.
     pub store: Option<TierStatus>,
+    /// The newest checkpoints that have lost a copy on the hosts' disks, and are not in the store.
+    #[serde(default)]
+    pub fragile: Vec<Step>,
     /// The steps of the checkpoints that are pinned.
     pub pinned: Vec<Step>,
     /// How many steps since the newest checkpoint have no stored sum. A restore would have to
@@ -503,7 +506,9 @@ impl Checkpoints {
 
     /// Says which tier lacks `step` or a pinned checkpoint, if one does. A checkpoint reaches the store from the disks.
     pub fn shortfall(&self, step: Step) -> Option<String> {
-        self.shortfall_of_step(step).or_else(|| {
+        let fragile = self.disks.step.filter(|it| self.fragile.contains(it));
+        let lacks_copy = fragile.map(|it| format!("checkpoint {it} is no longer on two hosts"));
+        self.shortfall_of_step(step).or(lacks_copy).or_else(|| {
             let steps: Vec<_> = self.pinned_only_on_disks.iter().map(Step::to_string).collect();
             let steps = (!steps.is_empty()).then(|| steps.join(", "))?;
             Some(format!("these pinned checkpoints did not reach the store: {steps}"))

@@ -138,6 +138,7 @@ impl Rig {
         let (position, paused) = (self.position, self.paused);
         let hosts = ListedHosts::of(&self.spec, &self.hosts);
         let cluster = ClusterView {
+            ended_at: Step(0),
             spec: &self.spec,
             run: RunId(1),
             parameters: self.parameters,

@@ -6,6 +6,7 @@ use spareline_protocol::{Ending, LogId, Now};
 
 use super::last_replay::{LastReplay, time_after_signals};
 use crate::{
+    checkpointing::CheckpointManager,
     leader::{
         View,
         context::Context,
@@ -68,7 +69,8 @@ impl Stop {
                 let is_awaited = !self.inherited_stop.is_some_and(is_late)
                     && LastReplay::is_awaited(&mut self.last_replay, view, lacks_sum)
                     || recovery.awaits_starting_hosts(view);
-                return (!is_awaited).then(|| Entry::End(Ending::Stopped(run_state.committed())));
+                let may_end = !is_awaited && cx.with_cluster(CheckpointManager::log_fragile);
+                return may_end.then(|| Entry::End(Ending::Stopped(run_state.committed())));
             }
             // A paused run will not reach the step that a stop is waiting for, so it stops where it
             // is.
@@ -138,7 +140,10 @@ impl Stop {
         let steps = if run_state.is_job_ending() { 0 } else { 1 };
         let awaits_pass = now < since + NEXT_PASS_WAIT + view.timing().step.get() * steps
             && review::awaits_next_pass(view);
-        review::log_next_passes(view).or_else(|| (!awaits_pass).then(|| last_vote::stop(view)))
+        review::log_next_passes(view).or_else(|| {
+            let may_end = !awaits_pass && cx.with_cluster(CheckpointManager::log_fragile);
+            may_end.then(|| last_vote::stop(cx.view()))
+        })
     }
 }
 

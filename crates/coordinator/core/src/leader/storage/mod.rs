@@ -85,8 +85,7 @@ impl Storage {
     pub fn poll(&mut self, view: View) -> Vec<CheckpointAction> {
         self.sums.writes.observe(view);
         if self.durability.take_search(view) {
-            self.durability.fragile_checkpoints =
-                self.with_cluster(view, |it, cluster| it.fragile(cluster));
+            self.count_copies(view);
             if let Some(step) = self.durability.step_to_save(view, &self.sum_holders) {
                 self.checkpoints.request_save_from(step);
             }
@@ -95,6 +94,23 @@ impl Storage {
             self.checkpoints.request_save_from(view.run_state.position());
         }
         self.with_cluster(view, |it, cluster| it.poll(view.now, cluster))
+    }
+
+    fn count_copies(&mut self, view: View) {
+        self.durability.fragile_checkpoints =
+            self.with_cluster(view, |it, cluster| it.fragile(cluster));
+    }
+
+    /// An operator's `save`. A checkpoint that exists already answers it only after a new look.
+    pub fn on_save_command(&mut self, view: View) {
+        self.checkpoints.request_save();
+        self.with_cluster(view, CheckpointManager::confirm_store);
+        self.count_copies(view);
+    }
+
+    /// The newest checkpoints that lacked a copy at the last look.
+    pub fn fragile_checkpoints(&self) -> &[Step] {
+        &self.durability.fragile_checkpoints
     }
 
     /// The entry that is about to be proposed dismisses these hosts.
@@ -146,6 +162,7 @@ impl Storage {
             restore: run_state.restore(),
             position: run_state.position(),
             committed: run_state.committed(),
+            ended_at: run_state.ended_at(),
             loading: run_state.is_loading().then_some(run_state.restored_from()),
             is_at_impasse: run_state.impasse().is_some(),
             retried_restore: run_state.must_retry_replay().then_some(run_state.restored_from()),

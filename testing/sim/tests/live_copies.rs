@@ -1,0 +1,85 @@
+//! What a save or a stop confirms is on live disks, whatever the log has once listed.
+
+use spareline_protocol::{Command, Step};
+use spareline_sim::{Disk, Fault, Shape, World};
+
+use crate::{
+    rollbacks::{MINUTE, NEVER, SECOND, give, run},
+    staging::at_step,
+};
+
+/// Groups of one host, held and saved after step 5.
+fn held_and_saved(mut shape: Shape) -> World {
+    (shape.spares_per_domain, shape.spec.min_groups) = (0, 1);
+    let mut world = at_step(shape, 1, 1);
+    for command in [Command::Hold { after: Some(Step(5)) }, Command::Save] {
+        give(&mut world, command);
+        world.run_for(SECOND * 20).unwrap();
+    }
+    world
+}
+
+fn lose_holders(world: &mut World, count: usize) {
+    let holders = run(world).catalog().get(Step(5)).unwrap().shards[0].holders.clone();
+    for &host in &holders[..count] {
+        let node = world.holder(run(world).assignments().host(host).slot().unwrap()).unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Empty, loses_power: true }, NEVER);
+    }
+}
+
+fn has_ended(world: &World) -> bool {
+    world.run_state().is_some_and(|it| it.ending().is_some())
+}
+
+/// What the stop has to complain of.
+fn stop(world: &mut World) -> Option<String> {
+    world.command(Command::Stop);
+    assert_eq!(world.run_until(MINUTE * 5, has_ended), Ok(true));
+    shortfall(world)
+}
+
+fn shortfall(world: &World) -> Option<String> {
+    let status = world.status().unwrap();
+    status.checkpoints.shortfall(status.step)
+}
+
+#[test]
+fn a_checkpoint_that_has_lost_its_holders_confirms_no_save_and_no_stop() {
+    let mut world = held_and_saved(Shape::plain(3, 1));
+    lose_holders(&mut world, 2);
+    world.run_for(SECOND * 20).unwrap();
+    give(&mut world, Command::Save);
+    assert!(world.status().unwrap().checkpoints.fragile.contains(&Step(5)));
+    assert!(stop(&mut world).unwrap().contains("no longer on two hosts"));
+
+    let node = world.leader().unwrap();
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, SECOND);
+    world.run_for(SECOND * 20).unwrap();
+    assert!(shortfall(&world).is_some() && world.status().unwrap().durable_step < Step(5));
+    give(&mut world, Command::Resume);
+    assert!(stop(&mut world).is_some());
+}
+
+#[test]
+fn a_stop_waits_until_a_lost_copy_is_made_again() {
+    let mut world = held_and_saved(Shape::plain(3, 1));
+    world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), SECOND * 30));
+    lose_holders(&mut world, 1);
+    world.run_for(SECOND * 5).unwrap();
+    world.command(Command::Stop);
+    assert_eq!(world.run_until(SECOND * 20, has_ended), Ok(false));
+    assert_eq!(stop(&mut world), None);
+}
+
+#[test]
+fn the_disks_of_a_cleanly_stopped_run_count_while_it_waits_for_its_hosts() {
+    let mut world = held_and_saved(Shape::plain(3, 1));
+    assert_eq!(stop(&mut world), None);
+    for node in world.host_nodes() {
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, NEVER);
+    }
+    give(&mut world, Command::Resume);
+    give(&mut world, Command::Save);
+    assert_eq!(world.status().unwrap().checkpoints.fragile, []);
+    assert_eq!(stop(&mut world), None);
+}
