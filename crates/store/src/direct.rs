@@ -8,7 +8,7 @@ use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
 use bytes::{Buf, Bytes, BytesMut};
 use spareline_protocol::Shard;
 
-/// A smaller file is always read through the cache, where it costs little and may already be.
+/// A smaller file is read through the cache, where it costs little and may already be.
 const FILE_BYTES_MIN: u64 = 16 << 20;
 /// A direct write waits for the disk, so smaller ones are left to the cache, which joins them.
 const WRITE_BYTES_MIN: usize = 384 << 10;
@@ -20,6 +20,8 @@ pub(crate) enum Via {
     /// For a shard that was just written, or that others will want too.
     Cache,
     Disk,
+    /// Past the cache even for a small file. The cache keeps what was written while the disk rots.
+    DiskOnly,
 }
 
 impl Via {
@@ -32,7 +34,7 @@ impl Via {
 
 /// Reads a range of a file of `size_bytes`.
 pub(crate) fn read(file: &File, size_bytes: u64, range: Range<u64>, via: Via) -> io::Result<Bytes> {
-    let is_direct = via == Via::Disk && bypass_cache(file, size_bytes);
+    let is_direct = bypass_cache(file, size_bytes, via);
     let alignment = if is_direct { ALIGNMENT } else { 1 };
     let first = range.start - range.start % alignment as u64;
     let wanted = (range.start - first) as usize..(range.end - first) as usize;
@@ -43,7 +45,7 @@ pub(crate) fn read(file: &File, size_bytes: u64, range: Range<u64>, via: Via) ->
 
 /// Memory that a whole file can be read into by [`fill`], in parts of whole mebibytes.
 pub(crate) fn buffer_for_file(file: &File, size_bytes: u64, via: Via) -> io::Result<BytesMut> {
-    let alignment = if via == Via::Disk && bypass_cache(file, size_bytes) { ALIGNMENT } else { 1 };
+    let alignment = if bypass_cache(file, size_bytes, via) { ALIGNMENT } else { 1 };
     aligned(usize::try_from(size_bytes).map_err(io::Error::other)?, alignment)
 }
 
@@ -124,8 +126,9 @@ impl Run {
 }
 
 /// Returns whether the file's transfers are now direct.
-fn bypass_cache(file: &File, size_bytes: u64) -> bool {
-    size_bytes >= FILE_BYTES_MIN && set_direct(file, true).is_ok()
+fn bypass_cache(file: &File, size_bytes: u64, via: Via) -> bool {
+    (via == Via::DiskOnly || via == Via::Disk && size_bytes >= FILE_BYTES_MIN)
+        && set_direct(file, true).is_ok()
 }
 
 /// Runs one read or write. Some file systems accept `O_DIRECT` and then fail that, so it is
@@ -176,6 +179,14 @@ mod tests {
     }
 
     #[test]
+    fn a_scrub_passes_the_cache_even_for_a_small_file() {
+        let file = tempfile::tempfile().unwrap();
+        let has_direct_io = set_direct(&file, true).is_ok();
+        let passes = [Via::Disk, Via::DiskOnly].map(|via| bypass_cache(&file, 1000, via));
+        assert_eq!(passes, [false, has_direct_io]);
+    }
+
+    #[test]
     fn files_of_any_size_read_back_from_any_offset() {
         let large = FILE_BYTES_MIN as usize;
         for size in [0, 1, large - 1, large, large + 1, large + ALIGNMENT] {
@@ -183,7 +194,7 @@ mod tests {
             let file = tempfile::NamedTempFile::new().unwrap();
             std::fs::write(&file, &bytes).unwrap();
 
-            let read = |range| read(file.as_file(), size as u64, range, Via::Disk);
+            let read = |range| read(file.as_file(), size as u64, range, Via::DiskOnly);
             for Range { start, end } in [0..size, size / 3..size / 2, size / 2..size] {
                 assert!(read(start as u64..end as u64).unwrap() == bytes[start..end], "{size}");
             }

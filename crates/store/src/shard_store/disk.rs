@@ -202,7 +202,11 @@ impl ShardStore {
     }
 
     async fn read_back(&self, shard: Shard, mode: CheckMode) -> io::Result<()> {
-        let via = if mode == CheckMode::Start { Via::first_reading(&shard) } else { Via::Cache };
+        let via = match mode {
+            CheckMode::Start => Via::first_reading(&shard),
+            CheckMode::Scrub => Via::DiskOnly,
+            CheckMode::Now => Via::Cache,
+        };
         let mut hasher = Box::new(blake3::Hasher::new());
         while hasher.count() < shard.size_bytes {
             if mode == CheckMode::Start && self.0.loaded.lock().await.contains(&shard) {
