@@ -38,11 +38,22 @@ fn parse(path: &Path, bytes: io::Result<Vec<u8>>) -> Result<ConfigFile, Refusal>
     })?;
     check_addresses(&file.coordinators)?;
     if let Some(store) = file.run.as_mut().and_then(|spec| spec.store.as_mut()) {
-        // The file may be a pipe, whose folder says nothing.
-        let folder = path.parent().filter(|_| path.is_file()).unwrap_or(Path::new(""));
-        *store = resolve_store(store, folder)?;
+        *store = store_of_file(store, path)?;
     }
     Ok(file)
+}
+
+/// A link to the file is followed, unless only the link's own folder has the store. That is so if
+/// Kubernetes has mounted the file, or an earlier release has begun the run through the link.
+fn store_of_file(store: &str, path: &Path) -> Result<String, Refusal> {
+    // The file may be a pipe, whose folder says nothing.
+    let Some(file) = path.canonicalize().ok().filter(|it| it.is_file()) else {
+        return resolve_store(store, Path::new(""));
+    };
+    let beside = |it: &Path| resolve_store(store, it.parent().unwrap_or(it));
+    let (at_file, at_link) = (beside(&file)?, beside(path)?);
+    let exists = |it: &str| Path::new(it).is_dir();
+    Ok(if at_file != at_link && !exists(&at_file) && exists(&at_link) { at_link } else { at_file })
 }
 
 /// Empties the lines of keys that an earlier `spareline run` has written, so that errors keep their lines.
@@ -153,6 +164,8 @@ pub fn set(mut spec: RunSpec, pair: &str) -> Result<RunSpec, Refusal> {
 
 #[cfg(test)]
 mod tests {
+    use std::{fs, os::unix::fs::symlink};
+
     use spareline_protocol::RunSpec;
 
     const REFERENCE: &str = include_str!("../../../docs/CONFIGURATION.md");
@@ -163,6 +176,22 @@ mod tests {
         let origin = serde_json::from_value(origin).unwrap();
         let spec = RunSpec { origin, ..RunSpec::default() };
         assert_eq!(super::set(spec.clone(), "seed=7").unwrap(), RunSpec { seed: 7, ..spec });
+    }
+
+    #[test]
+    fn a_relative_store_starts_at_the_file_unless_only_a_links_folder_has_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = |name: &str| dir.path().canonicalize().unwrap().join(name);
+        fs::create_dir(path("run")).unwrap();
+        fs::write(path("run/run.toml"), "[run]\nstore = 'store'").unwrap();
+        symlink("run/run.toml", path("link.toml")).unwrap();
+        for (made, meant) in
+            [("other", "run/store"), ("store", "store"), ("run/store", "run/store")]
+        {
+            fs::create_dir(path(made)).unwrap();
+            let spec = super::read(&path("link.toml")).unwrap().run.unwrap();
+            assert_eq!(spec.store.as_deref(), path(meant).to_str());
+        }
     }
 
     #[test]

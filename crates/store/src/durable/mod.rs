@@ -8,6 +8,7 @@
 //! ```
 
 mod bucket;
+mod clients;
 mod listing;
 pub mod manifest;
 mod open;

@@ -13,7 +13,10 @@ use object_store::{ObjectStore, limit::LimitStore, local::LocalFileSystem, prefi
 use spareline_node::{Hooks, StoreFolder};
 use spareline_protocol::{Refusal, RunSpec};
 
-use super::{Store, bucket};
+use super::{
+    Store, bucket,
+    clients::{Clients, Root},
+};
 
 const LOOK_MAX: Duration = Duration::from_secs(2);
 const HINT: &str = "give a folder that all hosts share, or s3://BUCKET/PREFIX, gs://BUCKET/PREFIX or az://CONTAINER/PREFIX";
@@ -73,8 +76,7 @@ impl Store {
             // mount could occupy all of the host's blocking threads.
             let objects = Arc::new(LimitStore::new(files, 1));
             return Ok(Self {
-                uploads: objects.clone(),
-                objects,
+                root: Arc::new(Root::new(Clients { uploads: objects.clone(), objects })),
                 folder: Some(Arc::new(folder)),
                 hooks: Hooks::default(),
             });
@@ -87,11 +89,11 @@ impl Store {
         let client = |timeouts| {
             let client = bucket::open(scheme, name, &[timeouts, settings].concat())
                 .ok_or_else(|| refuse(location, &format!("{scheme}:// is not supported")))?;
-            let client = client.map_err(|error| refuse(location, &error))?;
-            Ok(Arc::new(PrefixStore::new(client, prefix)))
+            client.map_err(|error| refuse(location, &error))
         };
         let (objects, uploads) = (client(bucket::TIMEOUTS)?, client(bucket::UPLOAD_TIMEOUTS)?);
-        Ok(Self { objects, uploads, folder: None, hooks: Hooks::default() })
+        let root = Arc::new(Root::in_bucket(&Clients { objects, uploads }, prefix));
+        Ok(Self { root, folder: None, hooks: Hooks::default() })
     }
 
     /// Whether this is a bucket, whose connections are worth keeping.

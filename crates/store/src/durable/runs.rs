@@ -124,7 +124,7 @@ impl Store {
     /// Whether anything of this run may be here. A folder that a stranger has left in the store, or
     /// can write to, is an error.
     pub(super) async fn may_have(&self, run: RunId) -> Result<bool, StoreError> {
-        self.client()?;
+        self.client().await?;
         let Some(store) = self.folder.clone() else { return Ok(true) };
         match blocking(move || store.entry(&run.to_string())).await {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
@@ -140,7 +140,7 @@ impl Store {
     async fn read_record(&self, path: Option<&Path>) -> Result<Option<RunRecord>, StoreError> {
         let Some(path) = path else { return Ok(None) };
         // Nothing removes a record, so one that is listed and not found may be there after all.
-        let bytes = self.client()?.get(path).await.map_err(unavailable)?.bytes().await?;
+        let bytes = self.client().await?.get(path).await.map_err(unavailable)?.bytes().await?;
         let record = decode(&bytes).and_then(|record| match record_path(&record) {
             written if written == *path => Ok(Some(record)),
             written => Err(format!("it has the contents of {written}")),
@@ -161,7 +161,7 @@ impl Store {
 
     /// Writes a run's record. The caller must know that this is the run's store.
     pub async fn write_record(&self, record: &RunRecord) -> Result<(), StoreError> {
-        let objects = self.client()?;
+        let objects = self.client().await?;
         if let Some(folder) = self.folder.clone() {
             let run = record.run;
             blocking(move || make_run_folder(&folder, run)).await?;

@@ -18,6 +18,7 @@ use spareline_protocol::{
 };
 
 use super::{
+    clients::{Clients, Root},
     listing::{Listed, list_bucket, list_local},
     manifest,
     rate_limit::RateLimit,
@@ -82,9 +83,7 @@ pub(super) fn unavailable(error: impl ToString) -> StoreError {
 /// A folder or a bucket that holds the checkpoints of any number of runs.
 #[derive(Clone)]
 pub struct Store {
-    pub(super) objects: Arc<dyn ObjectStore>,
-    /// The same objects, through a client that waits for as long as a shard's bytes take.
-    pub(super) uploads: Arc<dyn ObjectStore>,
+    pub(super) root: Arc<Root>,
     pub(super) folder: Option<Arc<StoreFolder>>,
     pub(super) hooks: Hooks,
 }
@@ -96,13 +95,19 @@ impl Store {
         Self { hooks, ..self }
     }
 
-    pub(super) fn client(&self) -> Result<&dyn ObjectStore, StoreError> {
-        let is_up = self.hooks.switches().can_reach_store();
-        is_up.then_some(&*self.objects).ok_or_else(|| unavailable("it refuses requests"))
+    async fn clients(&self) -> Result<&Clients, StoreError> {
+        if !self.hooks.switches().can_reach_store() {
+            return Err(unavailable("it refuses requests"));
+        }
+        self.root.clients().await.map_err(unavailable)
     }
 
-    fn uploader(&self) -> Result<&dyn ObjectStore, StoreError> {
-        self.client().map(|_| &*self.uploads)
+    pub(super) async fn client(&self) -> Result<&dyn ObjectStore, StoreError> {
+        Ok(&*self.clients().await?.objects)
+    }
+
+    async fn uploader(&self) -> Result<&dyn ObjectStore, StoreError> {
+        Ok(&*self.clients().await?.uploads)
     }
 
     /// A part goes at full speed, so it grows no larger than a second of the rate.
@@ -137,17 +142,20 @@ impl Store {
         if !self.may_have(run).await? {
             return Err(absent());
         }
-        // One checkpoint that cannot be read says nothing of the others, but two may be an outage.
-        let mut failure = None;
         for &step in listed.iter().rev() {
             match self.is_published(run, step).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => {}
-                Err(error) if failure.is_some() => return Err(error),
-                Err(error) => failure = Some(error),
+                // The run's record tells an outage from a manifest that cannot be read.
+                Err(error) => {
+                    if let Err(StoreError::Unavailable(_)) = self.record(run).await {
+                        return Err(error);
+                    } else if self.steps(run).await?.contains(&step) {
+                        return Ok(());
+                    }
+                }
             }
         }
-        failure.map_or(Ok(()), Err)?;
         if listed.is_empty() && self.latest_record(run).await?.is_some() {
             return Ok(());
         }
@@ -198,7 +206,7 @@ impl Store {
         folder: &Path,
         parse: fn(&str) -> Option<T>,
     ) -> Result<Vec<(T, Listed)>, StoreError> {
-        let (objects, folder) = (self.client()?, folder.clone());
+        let (objects, folder) = (self.client().await?, folder.clone());
         let Some(root) = self.folder.clone() else {
             return list_bucket(objects, &folder, parse).await.map_err(unavailable);
         };
@@ -223,7 +231,7 @@ impl Store {
         if !self.may_have(run).await? {
             return Err(StoreError::Missing(format!("the store lacks {path}")));
         }
-        let bytes = self.client()?.get(&path).await?.bytes().await?;
+        let bytes = self.client().await?.get(&path).await?.bytes().await?;
         let damaged = |why: String| StoreError::Damaged(format!("cannot read {path}: {why}"));
         let manifest = manifest::decode(&bytes).map_err(damaged)?;
         if (manifest.run, manifest.step) != (run, step) {
@@ -247,7 +255,7 @@ impl Store {
     }
 
     async fn size_of(&self, path: &Path) -> Result<Option<u64>, StoreError> {
-        match self.client()?.head(path).await {
+        match self.client().await?.head(path).await {
             Ok(meta) => Ok(Some(meta.size)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(unavailable(error)),
@@ -270,11 +278,11 @@ impl Store {
         if self.folder.is_none() && size_bytes <= part_bytes {
             rate_limit.admit(&(0..size_bytes)).await;
             let bytes = read(0..size_bytes).await?;
-            self.uploader()?.put(&path, bytes.into()).await.map_err(unavailable)?;
+            self.uploader().await?.put(&path, bytes.into()).await.map_err(unavailable)?;
             rate_limit.wait_for_bytes(size_bytes).await;
             return Ok(());
         }
-        let upload = self.uploader()?.put_multipart(&path).await.map_err(unavailable)?;
+        let upload = self.uploader().await?.put_multipart(&path).await.map_err(unavailable)?;
         let mut unfinished = AbortOnDrop(Some(upload), self.folder.clone());
         // In a folder, the file is open now and still empty. It gets bytes only if it lies in the
         // folder that was checked.
@@ -290,7 +298,7 @@ impl Store {
             let send = upload.put_part(bytes.into());
             async move {
                 rate_limit.admit(&range).await;
-                self.client()?;
+                self.client().await?;
                 Ok(send.await.map_err(unavailable)?)
             }
         });
@@ -399,7 +407,7 @@ impl Store {
         let ranges = parts(shard.size_bytes, self.part_bytes(shard, rate_limit));
         Ok(stream::iter(ranges).map(move |range| async move {
             rate_limit.admit(&range).await;
-            Ok(vec![self.client()?.get_range(&object(run, shard), range).await?])
+            Ok(vec![self.client().await?.get_range(&object(run, shard), range).await?])
         }))
     }
 
@@ -423,7 +431,7 @@ impl Store {
                 {
                     let name = format!("{SET_ASIDE}{}.json", other.saved_in_term);
                     let (path, document) = (folder(run, step).join(name), manifest::encode(&other));
-                    self.client()?.put(&path, document.into()).await.map_err(unavailable)?;
+                    self.client().await?.put(&path, document.into()).await.map_err(unavailable)?;
                 }
                 // A delayed job for such a checkpoint must not replace the one that took its place.
                 Ok(other) if other.id() == manifest.id() && other.log_id <= manifest.log_id => {}
@@ -434,13 +442,13 @@ impl Store {
         self.check_shards(manifest).await?;
         self.sync_name_of(run, step).await?;
         let (path, document) = (folder(run, step).join(MANIFEST), manifest::encode(manifest));
-        self.client()?.put(&path, document.into()).await.map_err(unavailable)?;
+        self.client().await?.put(&path, document.into()).await.map_err(unavailable)?;
         // If the write was delayed, a sweep may have removed the shards in the meantime.
         let checked = self.check_shards(manifest).await;
         if matches!(checked, Err(StoreError::Missing(_)))
             && self.manifest(run, step).await?.id() == manifest.id()
         {
-            self.client()?.delete(&path).await.map_err(unavailable)?;
+            self.client().await?.delete(&path).await.map_err(unavailable)?;
         }
         checked
     }
@@ -530,7 +538,7 @@ impl Store {
     }
 
     async fn remove(&self, folder: &Path) -> Result<(), StoreError> {
-        let objects = self.client()?;
+        let objects = self.client().await?;
         match objects.delete(&folder.clone().join(MANIFEST)).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
             Err(error) => return Err(unavailable(error)),
@@ -650,8 +658,11 @@ mod tests {
         objects.put(&object(run, &shard), vec![0].into()).await.unwrap();
         let delay = ThrottleConfig { wait_put_per_call: Duration::from_secs(1), ..<_>::default() };
         let slow = Arc::new(ThrottledStore::new(objects.clone(), delay));
-        let store =
-            Store { uploads: slow.clone(), objects: slow, folder: None, hooks: Hooks::default() };
+        let store = Store {
+            root: Root::new(Clients { uploads: slow.clone(), objects: slow }).into(),
+            folder: None,
+            hooks: Hooks::default(),
+        };
 
         // The write is the first thing that it has to wait for.
         let mut publish = pin!(store.publish(&manifest, &[], None));

@@ -17,7 +17,7 @@ use tempfile::{TempDir, tempdir};
 use crate::{
     RUN,
     durable::{exercise, ranges_of},
-    manifest, shard,
+    manifest, record, shard,
 };
 
 const USER: &str = "spareline";
@@ -149,6 +149,19 @@ async fn an_s3_bucket_is_a_store_that_needs_no_bulk_deletes() {
     moto.exercise("s3").await;
     let log = moto.log();
     assert!(log.contains("DELETE /bucket/some/prefix") && !log.contains("?delete"), "{log}");
+}
+
+#[tokio::test]
+async fn a_prefix_is_taken_as_it_is_unless_the_store_has_begun_under_its_encoded_form() {
+    let Some(moto) = Server::moto() else { return };
+    moto.open("s3://bucket/~lab//läufe/").write_record(&record()).await.unwrap();
+    let request = format!("/bucket/~lab/läufe/{RUN}/run.json");
+    moto.until("it logged the write", || moto.log().contains("run.json"));
+    assert!(moto.log().replace("%C3%A4", "ä").contains(&request), "{}", moto.log());
+
+    moto.open("s3://bucket/%7Eold").write_record(&record()).await.unwrap();
+    assert_eq!(moto.open("s3://bucket/~old").record(RUN).await.unwrap(), Some(record()));
+    exercise(&moto.open("s3://bucket/~ü%41[#]")).await;
 }
 
 /// Passes on 10 kB a second in each direction of each connection.

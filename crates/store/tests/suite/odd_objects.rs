@@ -119,3 +119,15 @@ async fn foreign_names_and_links_are_passed_over() {
     store.sweep(RUN, &[Step(2), Step(3)], &[manifest_of(1).id()]).await.unwrap();
     assert_eq!(store.steps(RUN).await.unwrap(), [2, 3].map(Step));
 }
+
+#[tokio::test]
+async fn unreadable_manifests_are_an_outage_only_if_the_record_is_unreadable_too() {
+    let (_dir, store, folder) = store().await;
+    let listed = [1, 2, 3].map(Step);
+    for step in [3, 2, 1] {
+        make_unreadable(&folder.join(format!("step-{step:012}/manifest.json")));
+        store.check_present(RUN, &listed).await.unwrap();
+    }
+    make_unreadable(&folder.join("run.json"));
+    assert!(matches!(store.check_present(RUN, &listed).await, Err(StoreError::Unavailable(_))));
+}
