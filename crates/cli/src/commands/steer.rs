@@ -60,7 +60,7 @@ pub enum Command {
     /// Hosts first read the checkpoint, while training goes on. If they cannot, nothing changes.
     /// If no host is running, this command reads it from the store.
     /// The rewind takes the next step number, so step numbers still only rise. It deletes no
-    /// checkpoint, and a later rewind can undo it.
+    /// checkpoint, and a later rewind can undo it. It exits 1 unless the store has recorded it.
     #[command(after_help = "Example:\n  spareline rewind --to 5000 --config run.toml --wait")]
     Rewind {
         /// The checkpoint's step, as `spareline checkpoint list` shows it
@@ -151,8 +151,7 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                 // A later command cancels it, and so does an end that takes the hosts away.
                 client.command_as_of(Plan(PlanChange::Rewind { to: Step(to) }), seen).await?;
                 let was_halted = state == State::Halted;
-                follow_rewind(&client, to, options.wait || was_halted || state == State::Stopped)
-                    .await?;
+                follow_rewind(&client, to).await?;
                 let is_loaded = |status: &Status| match status.state {
                     State::Halted => was_halted,
                     state => matches!(
@@ -302,29 +301,22 @@ async fn stop(options: &Options, command: spareline_protocol::Command) -> anyhow
 }
 
 /// Sees that the store records a rewind that has been logged.
-pub async fn follow_rewind(client: &Client, to: u64, must_know: bool) -> anyhow::Result<()> {
+pub async fn follow_rewind(client: &Client, to: u64) -> anyhow::Result<()> {
     eprintln!("the run goes on from the state of step {to}");
-    wait_until_store_knows(client, "the rewind is logged", must_know).await
+    wait_until_store_knows(client, "the rewind is logged").await
 }
 
-/// Waits until the store has the latest rewind or loss. If it stays without, that is an error if it
-/// `must_know`, and otherwise a warning: the hosts of a live run go on trying.
-async fn wait_until_store_knows(
-    client: &Client,
-    done: &str,
-    must_know: bool,
-) -> anyhow::Result<()> {
-    let deadline = Instant::now() + if must_know { RECORD_WAIT_MAX } else { POLL_GAP * 10 };
+/// Fails unless the store soon has the latest rewind or loss. The run goes on trying.
+async fn wait_until_store_knows(client: &Client, done: &str) -> anyhow::Result<()> {
+    let deadline = Instant::now() + RECORD_WAIT_MAX;
     let knows = |status: Status| status.current && !status.checkpoints.is_store_outdated;
     while !client.status(Detail::Summary).await.is_ok_and(knows) {
-        if Instant::now() >= deadline {
-            let what = format!("{done}, but {}", Checkpoints::STORE_OUTDATED);
-            let hint = "keep the coordinators running, and let them or a host write to the store; \
-                        `spareline status` warns until then";
-            anyhow::ensure!(!must_know, "{what}\n\nhint: {hint}");
-            eprintln!("warning: {what}");
-            break;
-        }
+        anyhow::ensure!(
+            Instant::now() < deadline,
+            "{done}, but {}\n\nhint: keep the coordinators running, and let them or a host write \
+             to the store; `spareline status` warns until then",
+            Checkpoints::STORE_OUTDATED
+        );
         tokio::time::sleep(POLL_GAP).await;
     }
     Ok(())
@@ -347,5 +339,5 @@ async fn accept_loss(client: &Client, confirmed: bool) -> anyhow::Result<()> {
     }
     eprintln!("accepted at {}", client.accept_loss().await?.join(", "));
     // Hosts with a lost state exit, so none may be left to tell the store later.
-    wait_until_store_knows(client, "the loss is accepted", true).await
+    wait_until_store_knows(client, "the loss is accepted").await
 }

@@ -468,7 +468,7 @@ async fn change_plan(
         verify_without_hosts(&cluster, to, Some(&hosts_dir)).await?;
         seen =
             client.command_as_of(Command::Plan(PlanChange::Rewind { to: Step(to) }), seen).await?;
-        steer::follow_rewind(&client, to, true).await?;
+        steer::follow_rewind(&client, to).await?;
     }
     for (_, change) in others.into_iter().filter(|(is_wanted, _)| *is_wanted) {
         // A flag that is left in a job script must not give up a checkpoint that is merely late.
