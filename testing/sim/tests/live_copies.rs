@@ -1,10 +1,10 @@
 //! What a save or a stop confirms is on live disks, whatever the log has once listed.
 
-use spareline_protocol::{Command, Step};
+use spareline_protocol::{Command, PlanChange, Step};
 use spareline_sim::{Disk, Fault, Shape, World};
 
 use crate::{
-    rollbacks::{MINUTE, NEVER, SECOND, give, run},
+    rollbacks::{MINUTE, NEVER, SECOND, give, run, trains, wipe},
     staging::at_step,
 };
 
@@ -81,5 +81,24 @@ fn the_disks_of_a_cleanly_stopped_run_count_while_it_waits_for_its_hosts() {
     give(&mut world, Command::Resume);
     give(&mut world, Command::Save);
     assert_eq!(world.status().unwrap().checkpoints.fragile, []);
+    assert_eq!(stop(&mut world), None);
+}
+
+#[test]
+fn a_pin_that_an_outage_has_left_in_doubt_is_found_again_without_its_disks() {
+    let mut shape = Shape::plain(3, 1);
+    shape.spec.store = Some("store".into());
+    let mut world = held_and_saved(shape);
+    let pin = Command::Plan(PlanChange::Pin(Step(5)));
+    for command in [pin, Command::Hold { after: Some(Step(7)) }, Command::Save] {
+        give(&mut world, command);
+        world.run_for(SECOND * 20).unwrap();
+    }
+    world.inflict(Fault::StoreDown, MINUTE * 3);
+    assert!(stop(&mut world).is_some());
+    world.run_for(MINUTE).unwrap();
+    give(&mut world, Command::Resume);
+    wipe(&mut world);
+    assert!(trains(&mut world, 3, MINUTE));
     assert_eq!(stop(&mut world), None);
 }

@@ -9,13 +9,15 @@ use super::{CheckpointManager, ClusterView, upload::manifest};
 use crate::run_state::{CatalogEntry, Checkpoint, Tier};
 
 impl CheckpointManager {
-    /// Has hosts look for the store's newest checkpoint, and for the pinned ones that could be
-    /// uploaded again. One that they do not find no longer counts as durable.
+    /// Has hosts look for the store's newest checkpoint, for the pinned ones that could be uploaded
+    /// again, and for those that an outage has left in doubt. Only those that they find count as durable.
     pub fn confirm_store(&mut self, cluster: &ClusterView) {
         let newest = cluster.catalog.newest_in(Tier::Store);
         let pinned = cluster.catalog.in_tier(Tier::Disks).filter(|it| it.is_pinned);
         self.unconfirmed
             .extend(pinned.filter(|it| it.is_durable()).map(|it| it.step).chain(newest));
+        let unanswered = cluster.catalog.in_tier(Tier::Store).filter(|it| it.is_unanswered);
+        self.unconfirmed.extend(unanswered.map(|it| it.step));
         self.is_store_unchecked = false;
         // An answer that is on its way may be older than the question.
         self.jobs.cancel(|_, job| matches!(job, Job::Confirm(_)));
@@ -43,9 +45,15 @@ impl CheckpointManager {
             if on_disks && self.is_on_live_disks(cluster, checkpoint) {
                 self.proposals.add(CatalogEntry::Seen { step, tier: Tier::Disks });
             }
-            let answers =
-                [CatalogEntry::Seen { step, tier: Tier::Store }, CatalogEntry::Incomplete { step }];
-            if in_store && !answers.iter().any(|it| self.proposals.has(it)) {
+            let answers = [
+                CatalogEntry::Seen { step, tier: Tier::Store },
+                CatalogEntry::Incomplete { step },
+                CatalogEntry::Unanswered { step },
+            ];
+            if in_store
+                && checkpoint.is_durable()
+                && !answers.iter().any(|it| self.proposals.has(it))
+            {
                 self.unconfirmed.insert(step);
             }
         }
@@ -53,14 +61,19 @@ impl CheckpointManager {
 
     pub(super) fn advance_confirmation(&mut self, now: Now, cluster: &ClusterView) {
         self.seek_unseen(cluster);
-        let durable = |step: &Step| cluster.catalog.get(*step).filter(|it| it.is_durable());
+        let stored = |step: &Step| {
+            cluster
+                .catalog
+                .get(*step)
+                .filter(|it| it.is_durable() || it.in_store && it.is_unanswered)
+        };
         // A stop must not wait for hosts that are gone.
         if !self.unconfirmed.is_empty() && cluster.living().next().is_none() {
             self.unconfirmed.clear();
             self.is_store_unchecked = true;
         }
-        self.unconfirmed.retain(|step| durable(step).is_some());
-        if let Some(checkpoint) = self.unconfirmed.last().and_then(durable)
+        self.unconfirmed.retain(|step| stored(step).is_some());
+        if let Some(checkpoint) = self.unconfirmed.last().and_then(stored)
             && self.store.may_try(now)
             && !self.jobs.iter().any(|(_, job)| matches!(job, Job::Confirm(_)))
         {
@@ -71,7 +84,7 @@ impl CheckpointManager {
 
     pub(super) fn on_confirmed(&mut self, cluster: &ClusterView, step: Step, outcome: &Outcome) {
         self.unconfirmed.remove(&step);
-        let is_unseen = |it: &Checkpoint| it.unseen_in.contains(&Tier::Store);
+        let is_unseen = |it: &Checkpoint| it.unseen_in.contains(&Tier::Store) || it.is_unanswered;
         if *outcome == Outcome::Done && cluster.catalog.get(step).is_some_and(is_unseen) {
             self.proposals.add(CatalogEntry::Seen { step, tier: Tier::Store });
         }
@@ -79,14 +92,18 @@ impl CheckpointManager {
         // is given if an upload can take it away again.
         let can_be_uploaded =
             |it: &Checkpoint| it.on_disks || cluster.rewinds.resumes_at(step) == cluster.position;
-        let is_doubtful = match outcome {
-            Outcome::Done => false,
-            Outcome::Missing(_) | Outcome::Damaged(_) => true,
-            _ => cluster.catalog.get(step).is_some_and(can_be_uploaded),
+        let doubt = match outcome {
+            Outcome::Done => None,
+            Outcome::Missing(_) | Outcome::Damaged(_) => Some(CatalogEntry::Incomplete { step }),
+            _ => cluster
+                .catalog
+                .get(step)
+                .is_some_and(can_be_uploaded)
+                .then_some(CatalogEntry::Unanswered { step }),
         };
-        if is_doubtful {
+        if let Some(doubt) = doubt {
             self.progress.forget(Tier::Store, step);
-            self.proposals.add(CatalogEntry::Incomplete { step });
+            self.proposals.add(doubt);
         }
     }
 

@@ -33,13 +33,16 @@ impl Proposals {
                     && are_apart(shards, cluster.spec.hosts_per_group, cluster.hosts.count(), site)
             }
             CatalogEntry::Durable { step } => catalog.get(step).is_some_and(|c| !c.is_durable()),
-            CatalogEntry::Incomplete { step } => catalog.get(step).is_some_and(|c| c.is_durable()),
+            CatalogEntry::Incomplete { step } => {
+                catalog.get(step).is_some_and(|c| c.is_durable() || c.is_unanswered)
+            }
+            CatalogEntry::Unanswered { step } => catalog.get(step).is_some_and(|c| c.is_durable()),
             CatalogEntry::Recorded { revision } => {
                 catalog.record() != RecordState::Written && revision == catalog.record_revision()
             }
-            CatalogEntry::Seen { step, tier } => {
-                catalog.get(step).is_some_and(|c| c.unseen_in.contains(&tier))
-            }
+            CatalogEntry::Seen { step, tier } => catalog.get(step).is_some_and(|c| {
+                c.unseen_in.contains(&tier) || tier == Tier::Store && c.is_unanswered
+            }),
             CatalogEntry::Gone(ref processes) => catalog.gone() != processes,
             CatalogEntry::FragileAtEnd(ref steps) => catalog.fragile_at_end() != steps,
             CatalogEntry::Expire { step, tier } => catalog.may_expire(step, tier),
@@ -83,8 +86,16 @@ impl Proposals {
         self.entries().any(|entry| matches!(entry, CatalogEntry::Durable { .. }))
     }
 
+    /// Whether the log has yet to hear what a look at the store has shown.
     pub fn is_doubting(&self) -> bool {
-        self.entries().any(|entry| matches!(entry, CatalogEntry::Incomplete { .. }))
+        self.entries().any(|entry| {
+            matches!(
+                entry,
+                CatalogEntry::Incomplete { .. }
+                    | CatalogEntry::Unanswered { .. }
+                    | CatalogEntry::Seen { tier: Tier::Store, .. }
+            )
+        })
     }
 
     pub fn has(&self, entry: &CatalogEntry) -> bool {

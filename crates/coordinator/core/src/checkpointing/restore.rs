@@ -450,7 +450,7 @@ impl CheckpointManager {
             return;
         }
         for &ShardId { step, .. } in self.bad_in_store.keys() {
-            if cluster.catalog.get(step).is_some_and(Checkpoint::is_durable) {
+            if cluster.catalog.get(step).is_some_and(|it| it.is_durable() || it.is_unanswered) {
                 self.proposals.add(CatalogEntry::Incomplete { step });
             }
         }

@@ -299,7 +299,8 @@ impl RunState {
     }
 
     fn is_last_step_saved(&self) -> bool {
-        let (newest, fragile) = (self.catalog.restorable().next_back(), self.catalog.fragile_at_end());
+        let (newest, fragile) =
+            (self.catalog.restorable().next_back(), self.catalog.fragile_at_end());
         self.replay_start() == self.committed()
             && newest.is_some_and(|it| it.is_complete() && !fragile.contains(&it.step))
     }

@@ -399,7 +399,8 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
         steps_without_stored_sum: run_state.steps_without_stored_sum(),
         is_store_outdated: run_state.spec().store.is_some()
             && run_state.catalog().record() == RecordState::Outdated,
-        fragile: (run_state.ending().map(|_| run_state.catalog().fragile_at_end().to_vec())).unwrap_or_default(),
+        fragile: (run_state.ending().map(|_| run_state.catalog().fragile_at_end().to_vec()))
+            .unwrap_or_default(),
         is_confirming_store: false,
         is_store_unchecked: false,
         store_location: run_state.spec().store.clone(),
