@@ -208,3 +208,13 @@ fn a_second_ctrl_c_that_cuts_the_save_short_fails_the_job() {
     assert_eq!(job.launcher.wait().unwrap().code(), Some(1));
     assert!(job.printed().contains(&format!("step {held_at} did not reach the store")));
 }
+
+#[test]
+fn a_job_removes_the_last_ones_list_of_steps_before_it_trains() {
+    let mut job = Job::training();
+    job.run("stop");
+    let step = job.ends_saved(0);
+    job.launcher = Job::launch(&job.dir);
+    job.until("it trains on", |it| it.step.0 > step);
+    assert!(!job.dir.path().join("run/steps.jsonl").exists());
+}

@@ -10,7 +10,8 @@ use std::{
 };
 
 use redb::{
-    Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition, TableError,
+    Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, StorageBackend,
+    TableDefinition, TableError, backends::InMemoryBackend,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use spareline_consensus::{Image, Snapshot, Write};
@@ -280,6 +281,22 @@ fn load(path: &Path) -> Result<(Database, SavedLog), OpenError> {
     let label = read_single(&transaction, LABEL)?;
     drop(transaction);
     Ok((database, SavedLog { image, label }))
+}
+
+/// Refuses a log of another format. Opening a file would repair it, so this opens a copy in memory.
+/// Any other trouble is left to [`Disk::open`].
+pub fn check_format(folder: &Path) -> Result<(), Refusal> {
+    let path = folder.join(FILE);
+    let read = || -> Result<_, redb::Error> {
+        let (bytes, copy) = (fs::read(&path)?, InMemoryBackend::new());
+        copy.set_len(bytes.len() as u64)?;
+        copy.write(0, &bytes)?;
+        read_single(&Database::builder().create_with_backend(copy)?.begin_read()?, FORMAT)
+    };
+    match catch_unwind(read) {
+        Ok(Ok(Some(format))) if format != FORMAT_VERSION => Err(other_format(&path, format)),
+        _ => Ok(()),
+    }
 }
 
 fn other_format(path: &Path, format: u32) -> Refusal {

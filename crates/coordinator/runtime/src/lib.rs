@@ -39,3 +39,4 @@ pub use place::{assume_former_place, check_place};
 pub use secured::check_secured;
 pub use server::{Config, Error, Server};
 pub use spareline_monitor::status;
+pub use upgrade::check_upgrade;

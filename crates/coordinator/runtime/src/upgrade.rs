@@ -66,6 +66,16 @@ pub fn open(folder: &Path, hooks: &Hooks) -> Result<(Disk, SavedLog), OpenError>
     Disk::open(folder, hooks)
 }
 
+/// Refuses a coordinator's folder that this release cannot take over. It changes nothing, so the release
+/// that wrote the folder can still open it.
+pub fn check_upgrade(folder: &Path) -> Result<(), Refusal> {
+    disk::check_format(folder).or_else(|refusal| match read(&folder.join(FILE)) {
+        Ok(_) => Ok(()),
+        Err(OpenError::OtherFormat(why)) => Err(why),
+        Err(OpenError::Disk(_)) => Err(refusal),
+    })
+}
+
 fn read(path: &Path) -> Result<StoppedRun<ReplicatedState>, OpenError> {
     let refuse = |why: String| {
         let hint = "start the release that wrote it, and end it with SIGTERM to write it again";

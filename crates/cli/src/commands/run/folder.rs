@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
+    io,
     path::{self, Path, PathBuf},
 };
 
@@ -10,7 +11,7 @@ use anyhow::Context;
 use serde_json::Value;
 use spareline_coordinator::{
     admin::{Span, write_steps},
-    assume_former_place, check_place, check_secured, first_origin,
+    assume_former_place, check_place, check_secured, check_upgrade, first_origin,
 };
 use spareline_node::{
     local::{Listing, Port},
@@ -24,6 +25,7 @@ use crate::config::{self, NODES};
 
 const LOCK: &str = "run.lock";
 const CONFIG: &str = "run.toml";
+const STEPS: &str = "steps.jsonl";
 /// A marker file that exists from the folder's creation until its run has begun. No host starts
 /// while it exists.
 const UNINITIALIZED: &str = "uninitialized";
@@ -90,6 +92,9 @@ impl RunFolder {
         let path = spareline_node::existing_path(&path)?;
         if let Some(inside) = spec.store.as_ref().and_then(|it| inside(it, &given)) {
             spec.store = Some(path.join(inside).display().to_string());
+        }
+        for name in before.coordinators.keys() {
+            check_upgrade(&path.join("nodes").join(name))?;
         }
         if let Some(former) = former.as_ref().filter(|_| !path.join(PLACED).exists()) {
             for node in before.coordinators.keys().map(|name| Path::new("nodes").join(name)) {
@@ -195,7 +200,15 @@ impl RunFolder {
     pub fn write_steps(&self, log: &[Span]) -> anyhow::Result<()> {
         let mut lines = Vec::new();
         write_steps(log, &mut lines)?;
-        Ok(write_atomically(&self.path.join("steps.jsonl"), &lines)?)
+        Ok(write_atomically(&self.path.join(STEPS), &lines)?)
+    }
+
+    /// The last job's list would lack the steps of this one, until this one has ended.
+    pub fn remove_steps(&self) -> io::Result<()> {
+        match fs::remove_file(self.path.join(STEPS)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| spareline_node::durable::sync_folder(&self.path)),
+        }
     }
 }
 
@@ -240,7 +253,7 @@ async fn check_new_store(before: &RunSpec, now: &RunSpec, id: Option<&str>) -> a
 
 fn saved_config(path: &Path) -> Result<ConfigFile, Refusal> {
     let has = |name: &str| path.join(name).exists();
-    match [CONFIG, "run.json", NODES, "steps.jsonl"].into_iter().find(|name| has(name)) {
+    match [CONFIG, "run.json", NODES, STEPS].into_iter().find(|name| has(name)) {
         Some(name) if !has(LOCK) => Err(Refusal::new(
             format!("{} has a {name} that `spareline run` did not write", path.display()),
             "pass a new folder as --dir",

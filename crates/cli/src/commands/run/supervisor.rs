@@ -229,7 +229,7 @@ impl<'a> Supervisor<'a> {
                 None => return self.break_off().await,
             }
             self.poll().await?;
-            self.announce().await;
+            self.announce().await?;
             if stop != Stop::NotAsked {
                 let status = if self.is_status_fresh { &self.status } else { &Status::default() };
                 deadline.check(Instant::now(), status)?;
@@ -274,10 +274,11 @@ impl<'a> Supervisor<'a> {
     }
 
     /// Tells the leader, once there is one, that somebody has started this job.
-    async fn announce(&mut self) {
+    async fn announce(&mut self) -> anyhow::Result<()> {
         if self.is_announced || !self.status.current {
-            return;
+            return Ok(());
         }
+        self.folder.remove_steps()?;
         let began_at = *self
             .began_at
             .get_or_insert_with(|| steer::start_of_job(&self.status, Some(&self.folder.nodes())));
@@ -290,6 +291,7 @@ impl<'a> Supervisor<'a> {
         }
         let answer = steer::announce_job(&self.client, began_at, resumes).await;
         self.is_announced = !matches!(answer, Err(Error::Unavailable(_)));
+        Ok(())
     }
 
     /// Stops the run cleanly after a signal. Returns `None` once nothing is to be gained by waiting.
@@ -309,7 +311,7 @@ impl<'a> Supervisor<'a> {
             (Stop::NotAsked, Some(signal)) if self.saves(signal) => {
                 eprintln!("finishing the step and saving; Ctrl-C again stops at once");
                 // The job's announcement would undo a stop that came before it.
-                self.announce().await;
+                self.announce().await?;
                 let command = match signal {
                     StopSignal::Interrupt => Command::Stop,
                     StopSignal::Terminate => Command::Preempt,
