@@ -25,7 +25,7 @@ pub use self::{
 };
 use crate::{
     leader::{Action, Leader, Room},
-    run_state::{CatalogEntry, Entry, RunState},
+    run_state::{CatalogEntry, Entry, ProcessStart, RunState},
 };
 
 /// How often a follower tells the leader about the hosts that hear no leader.
@@ -54,6 +54,8 @@ pub struct Coordinator {
     /// The end of the log when this process first caught up with it. Later entries were logged
     /// while the process ran. This orders its start against the log without any wall clock.
     started_after_index: Option<u64>,
+    /// That of the process's first coordinator, if a disk error has ended that one.
+    earlier_start: Option<ProcessStart>,
     ending_age: EndingAge,
     leadership: Option<Leadership>,
     links: HostLinks,
@@ -73,6 +75,7 @@ impl Coordinator {
             replica,
             state: ReplicatedState::default(),
             started_after_index: None,
+            earlier_start: None,
             leadership: None,
             links: HostLinks::default(),
             leaderless_check_at: Now::ZERO,
@@ -447,16 +450,16 @@ impl Coordinator {
         let Some(run_state) = &self.state.run_state else {
             return Some(Entry::Begin { run, spec });
         };
-        // Only a process that started after the spec was last set may amend it. Any other still has
-        // the old configuration.
-        let is_newer = self.has_started_after(self.state.specified_index);
+        // Only a process that started after the one that last set the spec may amend it. Any other has
+        // an older configuration.
+        let newer = self.process_start().filter(|&it| it >= self.state.specified_by);
         let logged = run_state.spec();
-        let mut wanted = if is_newer { spec.clone() } else { logged.clone() };
+        let mut wanted = if newer.is_some() { spec.clone() } else { logged.clone() };
         // A copy of a run must not act as the leader while its log names the original's store.
         wanted.store =
             logged.store.as_ref().map(|it| self.former_stores.get(it).unwrap_or(it).clone());
         (wanted.store != logged.store || logged.amended(&wanted) != *logged)
-            .then_some(Entry::Amend(wanted))
+            .then_some(Entry::Amend(wanted, newer.unwrap_or(self.state.specified_by)))
     }
 
     /// If the log names one of the `former` stores when this coordinator is elected, has it take the
@@ -465,8 +468,16 @@ impl Coordinator {
         self.former_stores = former;
     }
 
-    fn has_started_after(&self, index: u64) -> bool {
-        self.started_after_index.is_some_and(|last| index <= last)
+    /// When this process started, once it has caught up with the log.
+    pub fn process_start(&self) -> Option<ProcessStart> {
+        let unix_ms = self.config.started_unix_ms;
+        let own = self.started_after_index.map(|after_index| ProcessStart { after_index, unix_ms });
+        self.earlier_start.or(own)
+    }
+
+    /// Takes over the start of an earlier coordinator of this process, whose configuration this one has.
+    pub fn inherit_start(&mut self, start: Option<ProcessStart>) {
+        self.earlier_start = start;
     }
 
     fn start_leading(&mut self, now: Now) {
@@ -494,7 +505,7 @@ impl Coordinator {
 
     fn apply(&mut self, now: Now, log_id: LogId, data: &[u8]) {
         let StampedEntry { unix_ms, entry } = StampedEntry::decode(data);
-        let is_opening = matches!(entry, Entry::Amend(_)) || self.state.run_state.is_none();
+        let is_opening = matches!(entry, Entry::Amend(..)) || self.state.run_state.is_none();
         let is_catalog_entry = matches!(entry, Entry::Catalog(_));
         let changes = self.state.apply(log_id, StampedEntry { unix_ms, entry });
         if let Some((leader, run_state)) = self.leading().filter(|_| !is_catalog_entry) {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use spareline_consensus::Image;
 use spareline_protocol::LogId;
 
-use crate::run_state::{Change, Entry, RunState};
+use crate::run_state::{Change, Entry, ProcessStart, RunState};
 
 /// An entry with its timestamp, as the Raft log stores it.
 #[derive(Serialize, Deserialize)]
@@ -26,8 +26,9 @@ impl StampedEntry {
 pub struct ReplicatedState {
     /// `None` until the log's first entry.
     pub(super) run_state: Option<RunState>,
-    /// The index of the entry that last set the run's spec.
-    pub(super) specified_index: u64,
+    /// The start of the process whose configuration has last set the run's spec.
+    #[serde(default)]
+    pub(super) specified_by: ProcessStart,
 }
 
 impl ReplicatedState {
@@ -38,9 +39,11 @@ impl ReplicatedState {
     pub(super) fn apply(&mut self, log_id: LogId, stamped: StampedEntry) -> Vec<Change> {
         let StampedEntry { unix_ms, entry } = stamped;
         self.run_state.iter_mut().for_each(|it| it.stamp(unix_ms));
-        if matches!(entry, Entry::Amend(_) | Entry::Begin { .. }) {
-            self.specified_index = log_id.index;
-        }
+        self.specified_by = match entry {
+            Entry::Begin { .. } => ProcessStart { after_index: log_id.index, unix_ms: 0 },
+            Entry::Amend(_, by) => by,
+            _ => self.specified_by,
+        };
         match (&mut self.run_state, entry) {
             (Some(run_state), entry) => run_state.apply(log_id, entry),
             (None, Entry::Begin { run, spec }) => {
@@ -67,7 +70,7 @@ impl ReplicatedState {
 pub fn logged_store(image: &Image) -> Option<String> {
     let latest = image.entries.iter().rev().find_map(|it| {
         match postcard::from_bytes::<StampedEntry>(&it.data).ok()?.entry {
-            Entry::Begin { spec, .. } | Entry::Amend(spec) => spec.store,
+            Entry::Begin { spec, .. } | Entry::Amend(spec, _) => spec.store,
             _ => None,
         }
     });

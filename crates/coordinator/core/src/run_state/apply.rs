@@ -138,7 +138,7 @@ impl RunState {
             {
                 self.skip_abandoned_steps(out)
             }
-            Entry::Amend(wanted) => {
+            Entry::Amend(wanted, _) => {
                 let before = self.sum_handling();
                 self.amend(&wanted, out);
                 self.size_machine_blocks();

@@ -97,8 +97,9 @@ pub enum Entry {
     },
     /// An operator undoes a `Hold`, a `Finish` or an `End`.
     Resume,
-    /// Takes over those keys of this spec that may change during a run.
-    Amend(RunSpec),
+    /// Takes over those keys of this spec that may change during a run. It comes from the configuration
+    /// of the coordinator's process that started then.
+    Amend(RunSpec, super::ProcessStart),
     /// A host's script has declared training finished. The run saves this step and ends.
     Finish(Step),
     /// An operator changes the plan of the run.

@@ -19,7 +19,7 @@ use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 use spareline_consensus::{Replica, ReplicaId};
 use spareline_coordinator_core::{
     machine::{self, Coordinator, Event},
-    run_state::RunState,
+    run_state::{ProcessStart, RunState},
 };
 use spareline_net::Outbox;
 use spareline_node::{History, Hooks, StopSignal, unix_seconds};
@@ -59,6 +59,8 @@ pub struct Driver {
     logged_store: Option<String>,
     /// The stores that the run has left, each with the one that it has now.
     former_stores: BTreeMap<String, String>,
+    /// As an instance knew it that a disk error has ended.
+    process_start: Option<ProcessStart>,
     hooks: Hooks,
     inbox: Inbox,
     peers: Arc<Peers>,
@@ -126,6 +128,7 @@ impl Driver {
             dir,
             logged_store: None,
             former_stores: BTreeMap::new(),
+            process_start: None,
             hooks,
             inbox,
             peer_links: peers.names.iter().map(|_| Err(None)).collect(),
@@ -454,6 +457,7 @@ impl Driver {
         replica.bad_disks_max = self.spec.bad_coordinator_disks.unwrap_or(replica.bad_disks_max);
         let mut coordinator = Coordinator::new(config, Replica::new(replica, image));
         coordinator.leave_stores(self.former_stores.clone());
+        coordinator.inherit_start(self.process_start);
         let snapshots = Snapshots::start(disk.snapshot_writer(), self.inbox.clone());
         self.instance = Ok(Instance { coordinator, disk, snapshots, began: Instant::now() });
         Ok(())
@@ -463,6 +467,9 @@ impl Driver {
         let why = format!("cannot write to {}: {error}", self.dir.display());
         if self.instance.as_ref().err().is_none_or(|failure| failure.why != why) {
             tracing::error!("{why}; this coordinator takes no part until it can write again");
+        }
+        if let Ok(instance) = &self.instance {
+            self.process_start = instance.coordinator.process_start();
         }
         self.instance = Err(DiskFailure { why, retry_at: Instant::now() + REOPEN_AFTER });
         self.admin_handler.forget_commands();

@@ -304,7 +304,7 @@ mod tests {
             let (mut cluster, mut tracker) = (Cluster::new(), SumWrites::default());
             let mut spec = cluster.run_state.spec().clone();
             spec.stored_sums = StoredSumsMode::Sync;
-            cluster.append(Entry::Amend(spec));
+            cluster.append(Entry::Amend(spec, <_>::default()));
             cluster.commit();
             let mut is_awaited = |cluster: &Cluster, now| {
                 let (run_state, stripe) = (&cluster.run_state, Chunk { index: 0, of: 1 });

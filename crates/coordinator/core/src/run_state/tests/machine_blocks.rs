@@ -34,7 +34,7 @@ fn only_the_launchers_that_a_run_begins_with_size_its_blocks() {
 fn a_larger_block_waits_for_the_next_start() {
     let mut run_state = assigned(RunSpec { hosts_per_block: Some(2), ..RunSpec::default() });
     let wanted = RunSpec { hosts_per_block: Some(4), ..run_state.spec().clone() };
-    append(&mut run_state, Entry::Amend(wanted));
+    append(&mut run_state, Entry::Amend(wanted, <_>::default()));
     assert_eq!(run_state.hosts_per_block(), 2);
     append(&mut run_state, Entry::Stop { main_group: None, with_result: GroupSet::default() });
     append(&mut run_state, Entry::Resume);

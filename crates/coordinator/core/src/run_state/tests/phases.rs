@@ -139,7 +139,7 @@ fn the_first_model_stands_and_an_amendment_changes_the_spec() {
     }
     append(
         &mut run_state,
-        Entry::Amend(RunSpec { checkpoint_every_steps: 7, ..RunSpec::default() }),
+        Entry::Amend(RunSpec { checkpoint_every_steps: 7, ..RunSpec::default() }, <_>::default()),
     );
     assert_eq!(run_state.model().map(|model| model.parameters), Some(5));
     assert_eq!((run_state.spec().checkpoint_every_steps, run_state.spec().groups), (7, 3));

@@ -152,7 +152,7 @@ fn a_higher_quorum_cancels_a_resize_to_fewer_groups() {
         step(&mut run_state, 0);
         append(&mut run_state, Entry::Plan(PlanChange::Resize(groups)));
         let spec = RunSpec { min_groups: 3, ..run_state.spec().clone() };
-        append(&mut run_state, Entry::Amend(spec));
+        append(&mut run_state, Entry::Amend(spec, <_>::default()));
         assert_eq!(run_state.wanted_groups(), left);
     }
 }

@@ -43,7 +43,7 @@ fn a_run_that_no_longer_stores_sums_loads_those_that_it_has() {
     let mut run_state = replaying();
     let mut spec = run_state.spec().clone();
     spec.stored_sums = spareline_protocol::StoredSumsMode::Off;
-    append(&mut run_state, Entry::Amend(spec));
+    append(&mut run_state, Entry::Amend(spec, <_>::default()));
     for digest in 10..13 {
         assert!(run_state.sum_handling().is_load());
         step(&mut run_state, digest);
