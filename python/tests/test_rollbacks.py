@@ -235,7 +235,7 @@ def test_a_changed_update_halts_a_held_run_at_its_last_step_and_an_order_replays
     cluster.train(groups=2)
     cluster.command("hold", "--wait")
     saved = int(cluster.command("checkpoint", "save"))
-    cluster.command("hold", "--after", str(saved + 1), "--wait")
+    cluster.command("hold", "--after", str(saved + 1), "--release", "--wait")
     cluster.until("it was there", lambda: cluster.status()["step"] == saved + 1)
     time.sleep(1)  # The digests of a held state are logged after a vote of their own.
     cluster.black_out()

@@ -38,10 +38,11 @@ impl Command {
             // A script that fails halts the run even if it is to hold or stop at a later step.
             (
                 Self::ScriptFailed(_),
-                Self::Hold { .. } | Self::Stop | Self::StopNow | Self::Preempt,
+                Self::Hold { .. } | Self::HoldLater(_) | Self::Stop | Self::StopNow | Self::Preempt,
             ) => false,
             // A new job leaves a hold as it is.
-            (Self::Hold { .. }, Self::NewJob) | (Self::NewJob, Self::Hold { .. }) => false,
+            (Self::Hold { .. } | Self::HoldLater(_), Self::NewJob)
+            | (Self::NewJob, Self::Hold { .. } | Self::HoldLater(_)) => false,
             _ => self.subject().is_some() && self.subject() == later.subject(),
         }
     }
@@ -49,6 +50,7 @@ impl Command {
     fn subject(&self) -> Option<Subject<'_>> {
         match self {
             Self::Hold { .. }
+            | Self::HoldLater(_)
             | Self::Stop
             | Self::StopNow
             | Self::Preempt

@@ -42,7 +42,7 @@ def reach(cluster: Cluster, step: int) -> None:
 
 
 def hold_after(lab: Lab, cluster: Cluster, step: int) -> None:
-    hold = ["hold", "--after", step]
+    hold = ["hold", "--after", step, "--release"]
     assert wait(lambda: lab.cli(*hold, env=cluster.access).status == 0, PATIENCE_S)
     cluster.until("the run was held", lambda: cluster.status().get("state") == "held")
 

@@ -30,6 +30,9 @@ pub enum Command {
         /// Pause after this step, not after the one in flight
         #[arg(long, value_name = "STEP")]
         after: Option<u64>,
+        /// If the run is held already, let it train on up to that step
+        #[arg(long, requires = "after")]
+        release: bool,
         #[command(flatten)]
         options: Options,
     },
@@ -129,15 +132,19 @@ pub struct Options {
 }
 
 pub fn run(command: Command) -> anyhow::Result<Exit> {
-    use spareline_protocol::Command::{Hold, Plan, Preempt, Resume, Stop};
+    use spareline_protocol::Command::{Hold, HoldLater, Plan, Preempt, Resume, Stop};
 
     runtime::block_on(async {
         match command {
-            Command::Hold { after, options } => {
+            Command::Hold { after, release, options } => {
                 let is_held = |status: &Status| {
                     matches!(status.state, State::Held | State::Stopped) && !status.is_suspended
                 };
-                options.send(Hold { after: after.map(Step) }, "the run will hold", is_held).await
+                let hold = match after.map(Step) {
+                    Some(after) if !release => HoldLater(after),
+                    after => Hold { after },
+                };
+                options.send(hold, "the run will hold", is_held).await
             }
             Command::Rewind { to, unverified, options } => {
                 let status = options.cluster.client()?.current_status(Detail::Hosts).await?;

@@ -9,6 +9,7 @@ mod clock;
 mod cluster;
 mod command;
 mod drains;
+mod held_runs;
 mod hosts;
 mod init;
 mod launchers;

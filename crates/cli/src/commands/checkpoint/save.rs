@@ -7,9 +7,9 @@ use anyhow::bail;
 use indicatif::ProgressBar;
 use spareline_coordinator::{
     admin::Client,
-    status::{Detail, State, Status, TierStatus},
+    status::{Detail, Status, TierStatus},
 };
-use spareline_protocol::{Command, PlanChange, Refusal, Step};
+use spareline_protocol::{Command, PlanChange, PlanEvent, PlanEventKind, Refusal, Step};
 use tokio::time::{Instant, sleep};
 
 use super::{confirm_store, may_be_unchecked};
@@ -41,7 +41,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     if args.durable && status.checkpoints.store.is_none() {
         bail!(Refusal::new("the run has no store", "leave out --durable"));
     }
-    if status.step == Step(0) || status.state == State::Starting {
+    if status.step == Step(0) {
         bail!(Refusal::new("no step has committed yet", "wait until the run is training"));
     }
     let spinner = ProgressBar::new_spinner();
@@ -68,8 +68,9 @@ async fn wait(
     let deadline = Instant::now() + Duration::from_secs(args.timeout_s.into());
     let mut asked_in_term = None;
     loop {
-        let Status { checkpoints, term, current, warnings, summary, .. } =
+        let Status { checkpoints, term, current, warnings, summary, plan_events, .. } =
             client.status(Detail::Summary).await?;
+        check_not_abandoned(wanted, &plan_events)?;
         let saved = |tier| saved_step(tier, wanted, current);
         // The log's word is not enough, because disks may have been lost or the store emptied since.
         let has_looked = current && asked_in_term == Some(term);
@@ -95,6 +96,20 @@ async fn wait(
     }
 }
 
+/// Fails if the run has gone back behind this step since, because no later checkpoint then has it.
+fn check_not_abandoned(wanted: Step, events: &[PlanEvent]) -> anyhow::Result<()> {
+    for event in events.iter().filter(|it| it.step > wanted) {
+        if let PlanEventKind::RewoundTo(to) | PlanEventKind::RolledBackTo(to) = event.kind
+            && to < wanted
+        {
+            bail!(
+                "the run went back to step {to} before step {wanted} was saved\n\nhint: save again"
+            );
+        }
+    }
+    Ok(())
+}
+
 /// The tier's newest checkpoint, if it has the state of step `wanted` or a later one.
 fn saved_step(tier: TierStatus, wanted: Step, is_current: bool) -> Option<Step> {
     // A run that has just been rewound has the state of an earlier checkpoint. To a coordinator that
@@ -105,6 +120,15 @@ fn saved_step(tier: TierStatus, wanted: Step, is_current: bool) -> Option<Step> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_save_fails_if_its_step_is_abandoned_while_it_waits() {
+        for kind in [PlanEventKind::RewoundTo, PlanEventKind::RolledBackTo] {
+            let events = [PlanEvent { step: Step(20), kind: kind(Step(10)) }];
+            let stands = [10, 11, 19, 20].map(|it| check_not_abandoned(Step(it), &events).is_ok());
+            assert_eq!(stands, [true, false, false, true]);
+        }
+    }
 
     #[test]
     fn only_a_leader_can_say_that_an_earlier_checkpoint_has_the_latest_state() {

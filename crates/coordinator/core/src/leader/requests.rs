@@ -151,6 +151,9 @@ impl Leader {
             }
             Command::ForgetStore => Ok(Entry::ForgetStore),
             Command::Hold { after } => Ok(run_state.hold_entry(after, false)),
+            Command::HoldLater(after) => {
+                run_state.check_later_hold(after).map(|()| run_state.hold_entry(Some(after), false))
+            }
             Command::Stop => Ok(run_state.hold_entry(None, true)),
             Command::StopNow => Ok(run_state.hold_entry(Some(run_state.committed()), true)),
             Command::Preempt => Ok(run_state.preempt_entry()),

@@ -76,6 +76,18 @@ impl RunState {
         }
     }
 
+    /// Refuses to put off a hold that the run has reached, or reaches with the step in flight.
+    pub(crate) fn check_later_hold(&self, after: Step) -> Result<(), Refusal> {
+        let held_after = self.endings.held_after.map(|it| it.max(self.committed()));
+        match held_after.filter(|&it| it <= self.committed().next() && it < after) {
+            Some(held) => Err(Refusal::new(
+                format!("the run is held after step {held}, and this would let it train on"),
+                format!("add --release if it is to train up to step {after} now"),
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// New settings end the run without a save, so it must have ended already or lost its hosts.
     pub(crate) fn check_new_settings(&self, has_live_hosts: bool) -> Result<(), Refusal> {
         if self.starting_up || !has_live_hosts {
