@@ -1,11 +1,12 @@
 //! What a save or a stop confirms is on live disks, whatever the log has once listed.
 
+use spareline_coordinator_core::run_state::Tier;
 use spareline_protocol::{Command, PlanChange, Step};
-use spareline_sim::{Disk, Fault, Shape, World};
+use spareline_sim::{Determinism, Disk, Fault, Shape, World};
 
 use crate::{
-    rollbacks::{MINUTE, NEVER, SECOND, give, run, trains, wipe},
-    staging::at_step,
+    rollbacks::{MINUTE, NEVER, SECOND, give, rollbacks, run, trains, wipe},
+    staging::{at_step, holder},
 };
 
 /// Groups of one host, held and saved after step 5.
@@ -101,4 +102,43 @@ fn a_pin_that_an_outage_has_left_in_doubt_is_found_again_without_its_disks() {
     wipe(&mut world);
     assert!(trains(&mut world, 3, MINUTE));
     assert_eq!(stop(&mut world), None);
+}
+
+fn with_store(groups: u32) -> Shape {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(groups, 1) };
+    (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (1, 10);
+    shape.spec.store = Some("store".into());
+    shape
+}
+
+fn is_store_recent(world: &World) -> bool {
+    run(world).catalog().newest_in(Tier::Store).is_some_and(|it| it.0 + 30 > world.committed().0)
+}
+
+#[test]
+fn a_lone_group_that_is_cut_off_saves_through_the_store_and_outlives_its_disk() {
+    for severs in [true, false] {
+        let mut world = at_step(Shape { determinism: Determinism::Never, ..with_store(2) }, 1, 3);
+        let [lone, other] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+        world.inflict(Fault::Crash { node: other, disk: Disk::Kept, loses_power: false }, SECOND);
+        let cut = Fault::Cut { from: vec![other], to: vec![lone], is_one_way: false, severs };
+        world.inflict(cut, NEVER);
+        world.run_for(MINUTE * 2).unwrap();
+        assert_eq!(world.run_until(MINUTE * 4, is_store_recent), Ok(true));
+        let reached = world.committed().0;
+        world.inflict(Fault::Crash { node: lone, disk: Disk::Empty, loses_power: true }, NEVER);
+        assert!(trains(&mut world, 3, MINUTE * 20));
+        assert!(rollbacks(&world).iter().all(|&(_, to)| to + 30 > reached));
+    }
+}
+
+#[test]
+fn a_lone_worker_saves_through_the_store_and_piles_up_nothing_while_that_is_down() {
+    let mut world = at_step(with_store(1), 1, 3);
+    world.inflict(Fault::StoreDown, MINUTE * 4);
+    world.run_for(MINUTE * 4).unwrap();
+    assert_eq!(run(&world).catalog().iter().count(), 1);
+    assert_eq!(world.run_until(MINUTE, is_store_recent), Ok(true));
+    assert_eq!(stop(&mut world), None);
+    assert_eq!(stop(&mut at_step(with_store(1), 1, 3)), None);
 }

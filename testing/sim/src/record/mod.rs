@@ -106,6 +106,8 @@ pub struct Checker {
     pub copies: BTreeMap<(Shard, Node), Time>,
     /// The same for the files of stored sums.
     pub sum_copies: BTreeSet<(SumFile, Node)>,
+    /// When a checkpoint was last listed with two hosts for each shard.
+    pub paired_at: Time,
     /// The files that some host has synced.
     pub synced_sums: BTreeSet<SumFile>,
     /// A shard whose copies are all in one rank or domain, and since when.

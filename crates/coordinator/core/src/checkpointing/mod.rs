@@ -85,6 +85,8 @@ pub struct CheckpointManager {
     /// if a restore has put the run behind an earlier request.
     wanted: BTreeSet<Step>,
     saves_overtaken: u32,
+    /// Since when saves have wanted a second copy in vain, and no host has made any.
+    lacks_copies_since: Option<Now>,
     /// When a paused run may try to save again. A run that trains tries again at its next step.
     retry_at: Now,
     /// The checkpoints that a restore could not use at present. A replay saves their steps again.
@@ -155,6 +157,7 @@ impl CheckpointManager {
             save_requested: false,
             wanted: BTreeSet::new(),
             saves_overtaken: 0,
+            lacks_copies_since: None,
             retry_at: now,
             unavailable: BTreeSet::new(),
             last_disk_scan: None,
@@ -267,7 +270,7 @@ impl CheckpointManager {
             _ => checkpoint.is_complete() && self.is_spread(cluster, checkpoint),
         };
         let is_pointless = cluster.position == Step(0)
-            || !cluster.has_two_disks()
+            || !cluster.has_two_disks() && cluster.spec.store.is_none()
             || cluster
                 .catalog
                 .get(cluster.position)
@@ -426,6 +429,7 @@ impl CheckpointManager {
             self.store.note(now, host, &outcome);
         }
         match (&job, &outcome) {
+            (Job::Copy(_), Outcome::Done) => self.lacks_copies_since = None,
             (Job::Upload { shard, .. }, Outcome::Done) => self.on_uploaded(now, shard.id),
             (Job::Publish { manifest, .. }, _) => self.on_published(now, manifest.step, &outcome),
             (Job::Sweep { keep, .. }, Outcome::Done) => self.swept.clone_from(keep),

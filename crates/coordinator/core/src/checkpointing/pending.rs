@@ -20,6 +20,8 @@ pub struct Save {
     /// Whether the save is late. It then no longer blocks the next save, but may still finish
     /// first.
     pub late: bool,
+    /// Whether a stop has begun to wait for it.
+    pub is_for_stop: bool,
 }
 
 pub struct PendingShard {

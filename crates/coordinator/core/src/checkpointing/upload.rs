@@ -1,8 +1,10 @@
 //! Uploads checkpoints from the hosts' disks to the store, one checkpoint at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use spareline_protocol::{GroupId, HostId, Job, Manifest, Now, Outcome, Refusal, ShardId, Step};
+use spareline_protocol::{
+    GroupId, HostId, Job, Manifest, Now, Outcome, Refusal, Shard, ShardId, Step,
+};
 
 use super::{
     CheckpointManager, ClusterView, pace::BATCH_MAX, pending::Upload, store_health::RETRY_AFTER,
@@ -56,6 +58,12 @@ impl CheckpointManager {
         }
         let Some(upload) = &self.upload else { return };
         let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| shard.id).collect();
+        // Second uploads would only slow down a store that is narrow, or has most shards still to take.
+        let is_nearly_sent = upload.sent.len() >= checkpoint.shards.len() / 2;
+        let unanswered = match cluster.stopping && is_nearly_sent {
+            true => self.jobs.unanswered_uploads(now, cluster, self.progress.at),
+            false => BTreeMap::new(),
+        };
         let unsent = checkpoint.shards.iter().map(|placed| placed.shard);
         let unsent: Vec<_> = unsent.filter(|shard| !upload.sent.contains(&shard.id)).collect();
         if unsent.is_empty() {
@@ -69,17 +77,22 @@ impl CheckpointManager {
             }
             return;
         }
-        let ready = |shard: &_| self.inventories.is_held(cluster, shard);
+        let senders = |shard: &Shard| {
+            let mut holders = self.inventories.holders(cluster, shard);
+            holders.retain(|host| unanswered.get(&shard.id) != Some(host));
+            holders
+        };
         let waiting: Vec<_> = unsent
             .into_iter()
-            .filter(|shard| !moving.contains(&shard.id) && ready(shard))
+            .filter(|shard| !moving.contains(&shard.id) || unanswered.contains_key(&shard.id))
+            .filter(|shard| !senders(shard).is_empty())
             .collect();
         let (count, bytes_per_s) = self.jobs.allowance(cluster, &waiting);
         for shard in waiting.into_iter().take(count) {
             let load = |&host: &HostId| {
                 (self.inventories.is_quarantined(now, host), self.jobs.count_on(host))
             };
-            let mut holders = self.inventories.holders(cluster, &shard);
+            let mut holders = senders(&shard);
             let first = self.store.failure_count % holders.len();
             holders.rotate_left(first);
             if let Some(host) = holders.into_iter().min_by_key(load) {
@@ -152,6 +165,7 @@ impl CheckpointManager {
     pub(super) fn on_uploaded(&mut self, now: Now, id: ShardId) {
         if let Some(upload) = self.upload.as_mut().filter(|upload| upload.step == id.step) {
             upload.sent.insert(id);
+            self.jobs.cancel(|_, job| matches!(job, Job::Upload { shard, .. } if shard.id == id));
             self.progress.note(now, Tier::Store, id.step, upload.sent.len());
         }
     }

@@ -460,3 +460,17 @@ fn a_look_at_the_store_that_the_hosts_do_not_live_to_make_is_not_taken_as_made()
         assert_eq!(rig.checkpoint_manager.is_store_unchecked(), is_unchecked);
     }
 }
+
+#[test]
+fn a_stop_has_the_other_holder_send_a_shard_whose_upload_gets_no_answer() {
+    let mut rig = Rig::new(4, 1);
+    // As for a large shard.
+    rig.spec.timeouts.shard_transfer = rig.spec.timeouts.final_save * 3;
+    rig.narrow_store = Duration::from_secs(2);
+    rig.run_to(15);
+    let is_sending = |host: &usize| rig.shard_stores[*host].open_jobs().next().is_some();
+    rig.stuck = vec![(1..4).find(is_sending).unwrap()];
+    rig.stopping = true;
+    rig.wait(rig.spec.timeouts.final_save.as_secs());
+    assert_eq!(rig.durable, [10]);
+}
