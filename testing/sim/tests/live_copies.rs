@@ -5,7 +5,7 @@ use spareline_protocol::{Command, PlanChange, Step};
 use spareline_sim::{Determinism, Disk, Fault, Shape, World};
 
 use crate::{
-    rollbacks::{MINUTE, NEVER, SECOND, give, rollbacks, run, trains, wipe},
+    rollbacks::{MINUTE, NEVER, SECOND, black_out, give, rollbacks, run, trains, wipe},
     staging::{at_step, holder},
 };
 
@@ -141,4 +141,38 @@ fn a_lone_worker_saves_through_the_store_and_piles_up_nothing_while_that_is_down
     assert_eq!(world.run_until(MINUTE, is_store_recent), Ok(true));
     assert_eq!(stop(&mut world), None);
     assert_eq!(stop(&mut at_step(with_store(1), 1, 3)), None);
+}
+
+#[test]
+#[should_panic(expected = "9c8-core-3")]
+fn a_lone_group_on_a_narrow_link_loses_no_step_with_its_machine() {
+    let mut shape =
+        Shape { ballast_bytes: 1_100_000, determinism: Determinism::Never, ..Shape::plain(1, 1) };
+    shape.spec.link_mbit = 2;
+    let mut world = at_step(shape, 1, 5);
+    world.inflict(
+        Fault::Crash { node: holder(&world, "g0r0"), disk: Disk::Empty, loses_power: true },
+        SECOND,
+    );
+    assert!(trains(&mut world, 2, MINUTE * 20));
+    assert!(rollbacks(&world).iter().all(|&(_, to)| to >= 3), "9c8-core-3");
+}
+
+#[test]
+#[should_panic(expected = "9c8-K8")]
+fn a_stop_waits_for_hosts_that_start_without_a_launcher() {
+    let mut world = at_step(with_store(2), 1, 3);
+    black_out(&mut world, |_| (Disk::Kept, SECOND * 20));
+    world.run_for(SECOND * 5).unwrap();
+    assert_eq!(stop(&mut world), None, "9c8-K8");
+}
+
+#[test]
+#[should_panic(expected = "9c8-K70")]
+fn a_lone_worker_without_a_store_does_not_train_on_for_ever_unsaved() {
+    let mut shape = with_store(1);
+    shape.spec.store = None;
+    let mut world = at_step(shape, 1, 3);
+    world.run_for(MINUTE * 5).unwrap();
+    assert!(!trains(&mut world, 3, MINUTE), "9c8-K70");
 }

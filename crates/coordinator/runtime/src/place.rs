@@ -336,6 +336,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "9c8-K10")]
+    fn a_clone_of_a_disk_does_not_get_the_originals_store() {
+        let (folder, store) = (TempDir::new().unwrap(), Some("s3://bucket/runs"));
+        let (inode, machine) = (inode_of(folder.path()), Some("other".into()));
+        let mut clone = Place { inode, machine, ..Place::new(folder.path()) };
+        assert!(clone.arrive(folder.path(), store, store).is_err(), "9c8-K10");
+    }
+
+    #[test]
     fn only_a_file_system_that_keeps_inodes_can_show_a_copy() {
         let (ext4, nfs, lustre, fuse) = (0xef53, 0x6969, 0x0bd0_0bd0, 0x6573_5546);
         assert_eq!([ext4, nfs, lustre, fuse].map(keeps_inodes), [true, true, true, false]);
