@@ -18,4 +18,4 @@ At first it also served for every caller that had given up, on the thread that h
 
 **Cost.** One request to the kernel at each end of a new connection. A monitor of another user needs the variable, and a colleague needs credentials.
 
-**Still open.** PyTorch accepts the connections of a worker's `TCPStore` itself, so this check does not reach it. That is 9c8-K36, which holds with credentials too.
+The workers' `TCPStore` is closed by 9c8-K36.

@@ -8,7 +8,7 @@ Ids: security-1.
 
 **Fix.** `SealedStore` encrypts and authenticates a value with ChaCha20-Poly1305, under a key that is derived from the hosts' private key, the incarnation of the store's process and the value's name. A value that does not open is absent. A holder belongs to one set-up for life, so the only record that can be replayed to it is the true one, and a resume point carries its generation inside the seal. The trainers' records go as a tensor of bytes.
 
-**Tests.** `test_a_record_that_a_stranger_has_touched_is_absent`, `test_the_package_unpickles_nothing`, `a_seal_opens_only_with_the_same_credentials_at_the_same_place`.
+**Tests.** `test_the_package_unpickles_nothing`. [A closed store](9c8-K36-open-store.md) has since replaced the seal, the secret and their tests.
 
 **Cost.** One pass of the cipher over a record for each holder and reader. A stranger can still delete a record, and the group then runs set-up together. A script's live object collectives are as open as the rest of torch.distributed.
 
@@ -16,7 +16,7 @@ Ids: security-1.
 
 **Without credentials.** A host on loopback now makes a random secret, which goes into the key of every value in its store. It hands it out at an abstract Unix socket,
 and both ends check the other's user with `SO_PEERCRED`. A secret in the run's folder would not have reached hosts of another launcher, or those started by hand.
-See `test_another_user_cannot_forge_a_record_although_there_are_no_credentials`. The cost is a thread in each host, and that the hosts must have one user.
+The cost is a thread in each host, and that the hosts must have one user.
 A stranger may still join such a run as a rank and send a live pickle, or reach Gloo's ports, as `docs/SECURITY.md` says.
 The test fails without the secret. With two launchers and no credentials, on loopback and with `--insecure-network` beyond it, a killed rank was replaced while its mate kept its process.
 

@@ -70,7 +70,7 @@ class Connection:
         )
         ip = _confine_torch_distributed(options.listen_ip())
         launcher.attach()
-        self.store = StoreServer(ip, setting("CREDENTIALS"))
+        self.store = StoreServer(ip, setting("CREDENTIALS"), _is_on("INSECURE_NETWORK"))
         self.host = _native.Host(options, parameters, facts, steps, self.store.port, job.describe())
         self._sigterm = signals.SigtermListener(self.host.leave)
         output.outlive_reader()

@@ -1,81 +1,58 @@
-"""The key-value store that every host serves, so that any of them can host a rendezvous."""
+"""The key-value store that every host serves, so that any of them can host a rendezvous.
+
+Its clients are PyTorch's. The server and the way to it are native, and admit only the run's hosts.
+"""
 
 import ctypes
 import socket
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
-from ipaddress import ip_address
 
 import torch.distributed as dist
 
-from spareline import local_secret, timeouts, torch_compat
-from spareline._native import Peer, Seal
+from spareline import timeouts, torch_compat
+from spareline._native import Peer, Rendezvous
 from spareline.background import exiting
 
 _RETRY_S = 0.05
 _CLIENTS_MAX = 64
-_SECRET_NAME = "secret_name"
 
 # A client is kept, because a new one needs an answer from a peer that may be paused.
 _clients: dict[tuple[object, ...], dist.Store] = {}
 _lock = threading.Lock()
+# A process calls other stores with the credentials of its own.
+_rendezvous: Rendezvous | None = None
 
 
 class StoreServer:
-    def __init__(self, ip: str, credentials: str | None = None) -> None:
-        self.seal = Seal(credentials)
-        # Left to itself, a TCPStore would listen on every interface.
+    def __init__(self, ip: str, credentials: str | None = None, is_insecure: bool = False) -> None:
+        global _rendezvous
+        _rendezvous = Rendezvous(credentials, is_insecure)
         family = socket.AF_INET6 if ":" in ip else socket.AF_INET
         listener = socket.create_server((ip, 0), family=family, backlog=socket.SOMAXCONN)
         self.port: int = listener.getsockname()[1]
-        # Both ends of each connection look up a name for their logs, and a lost answer stops them
-        # for 5 s. PyTorch gives that up for the whole process once a lookup has failed.
+        #: Where the store is served. The address in `self.store` is only that of a tunnel.
+        self.peer = Peer(ip, self.port)
+        self._served = _rendezvous.serve(listener.detach())
+        # Each client looks up a name for its log, and a lost answer stops it for 5 s. PyTorch gives
+        # that up for the whole process once a lookup has failed.
         with _without_name_servers(), torch_compat.without_cpp_warnings():
-            self.store = dist.TCPStore(
-                ip,
-                self.port,
-                is_master=True,
-                wait_for_workers=False,
-                master_listen_fd=listener.detach(),
-            )
-        if not self.seal.is_secret:
-            self._secret = local_secret.LocalSecret()
-            self.store.set(_SECRET_NAME, self._secret.name)
+            self.store = _new_client(ip, self.port)
 
 
-class SealedStore:
-    """The values in the store of `owner` that only the run's hosts can write and read.
+class HostValues:
+    """Bytes in the store of `owner`. They are absent if another process has got its port."""
 
-    Whoever reaches a store can write to it. So a value is sealed for its key in the store of this
-    one process, and one that was changed or brought from elsewhere counts as absent. A stranger can
-    still put back an earlier value of the same key.
-
-    Without credentials, the secret is one that `owner` tells only to its own user. That needs both
-    on one machine, so beyond loopback there is none.
-    """
-
-    def __init__(self, store: dist.Store, owner: Peer, seal: Seal) -> None:
-        self._store, self._owner, self._seal = store, owner, seal
-        self._secret = b"" if seal.is_secret or not ip_address(owner.ip).is_loopback else None
+    def __init__(self, store: dist.Store, owner: Peer) -> None:
+        self._store, self._stamp = store, f"{owner.incarnation}:".encode()
 
     def set(self, key: str, value: bytes) -> None:
-        if place := self._place(key):
-            self._store.set(key, self._seal.close(place, value))  # type: ignore[arg-type]
+        self._store.set(key, self._stamp + value)  # type: ignore[arg-type]
 
     def get(self, key: str) -> bytes | None:
-        if self._store.check([key]) and (place := self._place(key)):
-            return self._seal.open(place, self._store.get(key))
-        return None
-
-    def _place(self, key: str) -> str | None:
-        """The key of the seal is derived from it."""
-        if self._secret is None and self._store.check([_SECRET_NAME]):
-            wait_s = timeouts.STORE_WAIT.total_seconds()
-            self._secret = local_secret.fetch(self._store.get(_SECRET_NAME), wait_s)
-        if self._secret is None:
-            return None
-        return f"{self._secret.hex()}/{self._owner.incarnation}/{key}"
+        value = self._store.get(key) if self._store.check([key]) else b""
+        return value.removeprefix(self._stamp) if value.startswith(self._stamp) else None
 
 
 class _Resolver(ctypes.Structure):
@@ -153,7 +130,12 @@ def _connect(peer: Peer, is_wanted: Callable[[], bool]) -> dist.Store:
         except OSError:
             exiting.wait(_RETRY_S)
         else:
-            client = dist.TCPStore(peer.ip, peer.trainer_port, timeout=timeouts.STORE_CONNECT)
-            client.set_timeout(timeouts.STORE_WAIT)
-            return client
+            return _new_client(peer.ip, peer.trainer_port)
     raise dist.DistNetworkError(f"{peer.ip}:{peer.trainer_port} does not answer")
+
+
+def _new_client(ip: str, port: int) -> dist.Store:
+    tunnel = (_rendezvous or Rendezvous(None, False)).tunnel(ip, port)
+    client = dist.TCPStore("127.0.0.1", tunnel.port, timeout=timeouts.STORE_CONNECT)
+    client.set_timeout(timeouts.STORE_WAIT)
+    return client

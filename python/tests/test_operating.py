@@ -1,19 +1,11 @@
 """What an operator meets in a PyTorch run: stray signals, slow machines and hangs."""
 
 import json
-import subprocess
-import time
 from pathlib import Path
 from signal import SIGTERM
-from types import SimpleNamespace
 
-from cluster import PATIENCE_S, SPARELINE, Cluster
+from cluster import Cluster
 from cluster.processes import is_running
-from spareline._native import Seal
-from spareline.background import in_background
-from spareline.parallel.setup import GroupSetup
-from spareline.parallel.setup_record import Entry, Record
-from spareline.tcp_store import SealedStore, StoreServer
 
 SCRIPT = Path(__file__).with_name("operating_script.py")
 
@@ -78,36 +70,3 @@ def test_a_host_that_hangs_with_the_gil_still_shows_its_stacks(cluster: Cluster)
     (cluster.out / "order").rename(cluster.out / "hang-h1")
     cluster.until("the log had its frames", lambda: "at stuck_in_my_" in cluster.command("log"))
     assert "stuck_in_my_kernel" in cluster.command("stacks", "h1")
-
-
-def test_a_record_of_set_up_can_still_be_read_after_a_rotation(tmp_path):
-    def credentials(*flags: str) -> None:
-        subprocess.run([SPARELINE, "credentials", keys, *flags], check=True, capture_output=True)
-
-    def load() -> Record | None:
-        return Record.load(SealedStore(holder.store, peers[1], Seal(keys)), 0)
-
-    keys = str(tmp_path / "keys")
-    credentials()
-    own, holder = (StoreServer("127.0.0.1", keys) for _ in range(2))
-    peers = [
-        SimpleNamespace(ip="127.0.0.1", trainer_port=it.port, incarnation=it.port)
-        for it in (own, holder)
-    ]
-    assignment = SimpleNamespace(peers=peers, is_member=True)
-    host = SimpleNamespace(assignment=lambda: assignment, cancelled=lambda: False)
-    setup = GroupSetup(host, own.store, own.seal, None, SimpleNamespace(rank=0, ranks=[0, 1]))
-    setup._record = Record("session", [Entry("call", b"answer")])
-    setup.settle(peers)
-    in_background("restart requests", setup._watch_for_requests)
-    try:
-        assert load() is not None
-        for _ in range(3):
-            credentials("--rotate")
-        deadline = time.monotonic() + PATIENCE_S
-        while load() is None:
-            assert time.monotonic() < deadline
-            time.sleep(0.5)
-    finally:
-        # This ends the thread.
-        del host.assignment

@@ -12,7 +12,8 @@
 use std::{
     fs,
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    net::IpAddr,
+    os::unix::fs::{MetadataExt, OpenOptionsExt, fchown},
     path::Path,
 };
 
@@ -20,14 +21,18 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyPair, KeyUsagePurpose,
 };
+use rustix::fs::{XattrFlags, fsetxattr, getxattr};
 use spareline_node::durable;
 use spareline_protocol::Refusal;
+use x509_parser::{extensions::GeneralName, pem::parse_x509_pem};
 
 use crate::{
     Credentials, Role,
     credentials::{AUTHORITY_FILE, read_file},
     tls,
 };
+
+const ACL: &str = "system.posix_acl_access";
 
 /// The stage that a rotation has reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,11 +57,12 @@ impl Credentials {
             let cause = format!("{} exists already", dir.join(name).display());
             return Err(Refusal::new(cause, "choose an empty folder, or go on using this set"));
         }
-        write_all(dir, &files, write_private)
+        write_all(dir, &files, |path, text| write_private(path, text)?.sync_all())
     }
 
     /// Takes the whole set in `dir` to the next stage of a rotation. A call that was cut short
-    /// leaves files that work, and the next one makes that stage again.
+    /// leaves files that work, and the next one makes that stage again. Without `page_names`,
+    /// the new set has those of the old one.
     pub fn rotate(dir: &Path, page_names: &[String]) -> Result<Rotation, Refusal> {
         let authorities = blocks(&read_file(&dir.join(AUTHORITY_FILE))?);
         let mut roles = Vec::new();
@@ -86,6 +92,14 @@ impl Credentials {
                 first.iter().zip(second).map(|(first, second)| format!("{first}{second}")),
             )
         };
+        let names = sets.last().and_then(|set| page_names_in(&set[0])).unwrap_or_default();
+        if let Some(name) = page_names.iter().find(|it| sets.len() > 1 && !is_among(it, &names)) {
+            return Err(Refusal::new(
+                format!("the new set has been made already, without the name {name}"),
+                "finish this rotation without --page-name, and give it to the first call of another",
+            ));
+        }
+        let page_names = if page_names.is_empty() { &names } else { page_names };
         let (stage, texts) = match &sets[..] {
             [old] if is_whole(old) => {
                 let new = Vec::from_iter(new_set(page_names)?.into_iter().map(|it| it.1));
@@ -123,6 +137,24 @@ fn blocks(text: &str) -> Vec<String> {
     text.split(START).skip(1).map(|rest| format!("{START}{}\n", rest.trim_end())).collect()
 }
 
+/// The names in the coordinators' certificate, other than that of their role.
+fn page_names_in(pair: &str) -> Option<Vec<String>> {
+    let (_, pem) = parse_x509_pem(pair.as_bytes()).ok()?;
+    let certificate = pem.parse_x509().ok()?;
+    let names = &certificate.subject_alternative_name().ok()??.value.general_names;
+    let texts = names.iter().filter_map(|name| match *name {
+        GeneralName::DNSName(name) => Some(name.into()),
+        GeneralName::IPAddress(&[a, b, c, d]) => Some(IpAddr::from([a, b, c, d]).to_string()),
+        GeneralName::IPAddress(octets) => Some(IpAddr::from(*octets.as_array::<16>()?).to_string()),
+        _ => None,
+    });
+    Some(texts.filter(|it| *it != Role::Coordinator.certified_name()).collect())
+}
+
+fn is_among(name: &str, names: &[String]) -> bool {
+    names.contains(&name.parse().map_or_else(|_| name.into(), |ip: IpAddr| ip.to_string()))
+}
+
 fn new_set(page_names: &[String]) -> Result<Files, Refusal> {
     let reserved = |name: &&String| name.to_lowercase().ends_with(".spareline");
     if let Some(name) = page_names.iter().find(reserved) {
@@ -148,6 +180,7 @@ fn generate(page_names: &[String]) -> Result<Files, rcgen::Error> {
         let mut names = vec![role.certified_name()];
         if role == Role::Coordinator {
             names.extend(["localhost", "127.0.0.1", "::1"].map(String::from));
+            names.retain(|it| !page_names.contains(it));
             names.extend_from_slice(page_names);
         }
         let mut params = CertificateParams::new(names)?;
@@ -176,16 +209,33 @@ fn write_all(
     })
 }
 
-fn write_private(path: &Path, text: &str) -> io::Result<()> {
+fn write_private(path: &Path, text: &str) -> io::Result<fs::File> {
     let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
     file.write_all(text.as_bytes())?;
-    file.sync_all()
+    Ok(file)
+}
+
+/// A node that could no longer read its file would go on with the old key.
+fn copy_access(old: &Path, new: &fs::File) -> io::Result<()> {
+    let metadata = match old.metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        found => found?,
+    };
+    fchown(new, Some(metadata.uid()), Some(metadata.gid())).map_err(|error| {
+        io::Error::other(format!("{} would lose its owner or its group ({error})", old.display()))
+    })?;
+    let mut acl = vec![0; 1 << 16];
+    if let Ok(length) = getxattr(old, ACL, &mut acl[..]) {
+        fsetxattr(new, ACL, &acl[..length], XattrFlags::empty())?;
+    }
+    new.set_permissions(metadata.permissions())
 }
 
 /// Running nodes must not read half a file.
 fn replace(path: &Path, text: &str) -> io::Result<()> {
     let new = path.with_extension(format!("{:08x}.new", rand::random::<u32>()));
     write_private(&new, text)
+        .and_then(|file| copy_access(path, &file).and_then(|()| file.sync_all()))
         .and_then(|()| durable::rename(&new, path))
         .inspect_err(|_| drop(fs::remove_file(&new)))
 }

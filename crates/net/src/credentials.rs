@@ -1,25 +1,23 @@
 //! A run's credentials: a folder with `ca.pem`, and for each role a certificate with its key.
 //!
-//! A machine needs only `ca.pem` and its own role's file. A process follows changes of those two,
-//! which apply to its later connections.
+//! A machine needs only `ca.pem` and its own role's file. A process follows changes of those two.
 
 use std::{
+    collections::HashMap,
     error::Error,
     fmt,
     path::{Path, PathBuf},
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
     thread,
     time::Duration,
 };
 
-use parking_lot::RwLock;
-use rustls::{
-    ServerConfig,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-};
+use parking_lot::{Mutex, MutexGuard};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
 use spareline_protocol::Refusal;
+use tokio::sync::watch;
 
-use crate::{Role, Seal, tls};
+use crate::{IoThreads, Role, tls};
 
 pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
 const READ_EVERY: Duration = Duration::from_secs(10);
@@ -31,23 +29,30 @@ pub struct Credentials(Arc<Source>);
 struct Source {
     dir: PathBuf,
     role: Role,
-    loaded: RwLock<Loaded>,
+    /// Those of `ca.pem` and of the role's file.
+    texts: Mutex<[String; 2]>,
+    tls: watch::Sender<tls::Configs>,
+    accepted: Mutex<Sessions>,
+    thread: OnceLock<IoThreads>,
 }
 
-struct Loaded {
-    /// Those of `ca.pem` and of the role's file.
-    texts: [String; 2],
-    tls: tls::Configs,
-    seal: Seal,
-}
+type Sessions = HashMap<tls::Secret, Arc<tls::Session>>;
 
 impl Credentials {
     /// Reads a role's credentials from `dir`, and checks that they match the `ca.pem` there.
     pub fn load(dir: &Path, role: Role) -> Result<Self, Refusal> {
-        let loaded = RwLock::new(Loaded::new(dir, role, read_texts(dir, role)?)?);
+        let texts = read_texts(dir, role)?;
+        let tls = watch::Sender::new(configure(dir, role, &texts)?);
         // A script may change its working folder.
         let dir = std::path::absolute(dir).map_err(|error| unusable(dir, &error))?;
-        let source = Arc::new(Source { dir, role, loaded });
+        let source = Arc::new(Source {
+            dir,
+            role,
+            texts: Mutex::new(texts),
+            tls,
+            accepted: Mutex::default(),
+            thread: OnceLock::new(),
+        });
         // The folder may be on a shared file system, whose stalls must not delay a connection.
         let followed = Arc::downgrade(&source);
         let thread = thread::Builder::new().name("spareline-keys".into());
@@ -58,27 +63,29 @@ impl Credentials {
     /// Takes up changed files now, and not within the next ten seconds. After an error the
     /// earlier ones stay in use.
     pub fn reload(&self) -> Result<(), Refusal> {
-        let Source { dir, role, loaded } = &*self.0;
-        let texts = read_texts(dir, *role)?;
-        if texts != loaded.read().texts {
-            *loaded.write() = Loaded::new(dir, *role, texts)?;
+        let Source { dir, role, texts, tls, .. } = &*self.0;
+        let mut texts = texts.lock();
+        let new = read_texts(dir, *role)?;
+        if new != *texts {
+            tls.send_replace(configure(dir, *role, &new)?);
+            *texts = new;
             tracing::info!("took up changed credentials");
         }
         Ok(())
     }
 
-    /// The TLS configuration of a coordinator's status page. It requires a client certificate of any
-    /// role but a host's.
-    pub fn http_server_config(&self) -> Arc<ServerConfig> {
-        self.tls().http
+    pub(crate) fn tls(&self) -> watch::Receiver<tls::Configs> {
+        self.0.tls.subscribe()
     }
 
-    pub(crate) fn tls(&self) -> tls::Configs {
-        self.0.loaded.read().tls.clone()
+    /// The open connections that callers may renew, by their question.
+    pub(crate) fn accepted(&self) -> MutexGuard<'_, Sessions> {
+        self.0.accepted.lock()
     }
 
-    pub(crate) fn seal(&self) -> Seal {
-        self.0.loaded.read().seal.clone()
+    /// Runs the handshakes of the connections that this node dials, and their renewals.
+    pub(crate) fn thread(&self) -> &IoThreads {
+        self.0.thread.get_or_init(|| IoThreads::named("spareline-dial", 1))
     }
 }
 
@@ -88,23 +95,17 @@ impl fmt::Debug for Credentials {
     }
 }
 
-impl Loaded {
-    fn new(dir: &Path, role: Role, texts: [String; 2]) -> Result<Self, Refusal> {
-        let [authorities, own] = &texts;
-        CertificateDer::from_pem_slice(authorities.as_bytes())
-            .map_err(|error| unusable(&dir.join(AUTHORITY_FILE), &error))?;
-        let parse = || {
-            if tls::role_of(&CertificateDer::from_pem_slice(own.as_bytes())?) != Some(role) {
-                return Err(format!("it is not for the role of {role}").into());
-            }
-            let keys =
-                PrivateKeyDer::pem_slice_iter(own.as_bytes()).collect::<Result<Vec<_>, _>>()?;
-            let seal = Seal::derive(keys.iter().map(PrivateKeyDer::secret_der));
-            Ok::<_, Box<dyn Error>>((tls::configure(authorities, own)?, seal))
-        };
-        let (tls, seal) = parse().map_err(|error| unusable(&dir.join(role.file_name()), &error))?;
-        Ok(Self { texts, tls, seal })
-    }
+fn configure(dir: &Path, role: Role, texts: &[String; 2]) -> Result<tls::Configs, Refusal> {
+    let [authorities, own] = texts;
+    CertificateDer::from_pem_slice(authorities.as_bytes())
+        .map_err(|error| unusable(&dir.join(AUTHORITY_FILE), &error))?;
+    let parse = || -> Result<_, Box<dyn Error>> {
+        if tls::role_of(&CertificateDer::from_pem_slice(own.as_bytes())?) != Some(role) {
+            return Err(format!("it is not for the role of {role}").into());
+        }
+        tls::configure(authorities, own)
+    };
+    parse().map_err(|error| unusable(&dir.join(role.file_name()), &error))
 }
 
 fn follow(source: &Weak<Source>) {

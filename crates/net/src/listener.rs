@@ -4,22 +4,19 @@
 //! A node with credentials accepts its callers on a thread of its own. A connection moves to the
 //! node's thread, which has Raft or the heartbeats, only once its certificate has passed.
 
-use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use spareline_protocol::Refusal;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::mpsc,
-    task::{AbortHandle, JoinSet},
-    time::{Instant, sleep_until, timeout},
 };
-use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Connection, Denial, Ends, FrameReader, FrameWriter, Greeting, IoThreads, Network, Role,
-    greeting::Answer, network::HANDSHAKE_TIMEOUT, tcp, tls,
+    gate::Gate, greeting::Answer, tcp, tls,
 };
 
 /// Room for a whole cluster that starts at once. The kernel may lower it.
@@ -28,11 +25,6 @@ const BACKLOG: u32 = 1 << 15;
 /// port but a listener cannot, so thousands of hosts on one machine may leave none for a host that
 /// restarts.
 const SPARE_PORTS: std::ops::RangeInclusive<u16> = 61_000..=u16::MAX;
-const PENDING_MAX: u64 = 1024;
-/// When too many handshakes are pending, those older than this are aborted. Idle connections
-/// therefore cannot block the listener, and a burst of real ones do not abort each other.
-const PENDING_GRACE: Duration = Duration::from_millis(500);
-const ACCEPT_RETRY: Duration = Duration::from_millis(10);
 
 type GreetingCheck = Box<dyn Fn(&Greeting) -> Result<(), Denial> + Send + Sync>;
 
@@ -43,20 +35,8 @@ pub struct Listener {
 }
 
 enum Source {
-    Here(Gate),
+    Here(Gate<Connection>),
     Apart { passed: mpsc::Receiver<Connection>, _thread: IoThreads },
-}
-
-/// The socket, and the callers that have not greeted yet.
-struct Gate {
-    socket: TcpListener,
-    acceptor: Arc<Acceptor>,
-    handshakes: JoinSet<(u64, io::Result<Connection>)>,
-    /// The handshakes in progress, in order of arrival.
-    pending: BTreeMap<u64, (Instant, AbortHandle)>,
-    pending_max: usize,
-    arrivals: u64,
-    retry_at: Option<Instant>,
 }
 
 /// What every handshake needs.
@@ -114,13 +94,15 @@ impl Listener {
             Refusal::new(format!("cannot listen on {address}: {error}"), hint)
         })?;
         let has_credentials = network.security().credentials().is_some();
-        let acceptor = Acceptor { network, role, check_greeting, home: Handle::current() };
+        let acceptor =
+            Arc::new(Acceptor { network, role, check_greeting, home: Handle::current() });
+        let admit = move |socket| acceptor.clone().admit(socket);
         if !has_credentials {
-            return Ok(Self { address, source: Source::Here(Gate::new(socket, acceptor)) });
+            return Ok(Self { address, source: Source::Here(Gate::new(socket, admit)) });
         }
         let (thread, (sender, passed)) = (IoThreads::named("spareline-gate", 1), mpsc::channel(1));
         thread.spawn(async move {
-            let mut gate = Gate::new(TcpListener::from_std(socket.into_std()?)?, acceptor);
+            let mut gate = Gate::new(TcpListener::from_std(socket.into_std()?)?, admit);
             while sender.send(gate.accept().await).await.is_ok() {}
             io::Result::Ok(())
         });
@@ -144,73 +126,6 @@ impl Listener {
     }
 }
 
-impl Gate {
-    fn new(socket: TcpListener, acceptor: Acceptor) -> Self {
-        // Strangers must leave the node the descriptors for its log, its shards and its peers.
-        let share = spareline_node::open_files_limit().map_or(u64::MAX, |limit| limit / 4);
-        Self {
-            pending_max: share.min(PENDING_MAX) as usize,
-            socket,
-            acceptor: Arc::new(acceptor),
-            handshakes: JoinSet::new(),
-            pending: BTreeMap::new(),
-            arrivals: 0,
-            retry_at: None,
-        }
-    }
-
-    async fn accept(&mut self) -> Connection {
-        loop {
-            // An aborted handshake counts too, because it keeps its socket until it has had a turn.
-            if self.handshakes.len() >= self.pending_max && self.retry_at.is_none() {
-                self.abort_stale_handshakes();
-                self.retry_at = Some(Instant::now() + ACCEPT_RETRY);
-            }
-            tokio::select! {
-                biased;
-                Some(finished) = self.handshakes.join_next() => {
-                    let Ok((arrival, result)) = finished else { continue };
-                    self.pending.remove(&arrival);
-                    match result {
-                        Ok(connection) => return connection,
-                        Err(error) => tracing::debug!(%error, "rejected a connection"),
-                    }
-                }
-                () = async { sleep_until(self.retry_at.unwrap_or_else(Instant::now)).await },
-                    if self.retry_at.is_some() => self.retry_at = None,
-                accepted = self.socket.accept(), if self.retry_at.is_none() => match accepted {
-                    Ok((socket, _)) => self.start_handshake(socket),
-                    Err(error) => {
-                        // The process is most likely out of descriptors, which pending handshakes
-                        // may be holding.
-                        tracing::debug!(%error, "cannot accept a connection");
-                        self.abort_stale_handshakes();
-                        self.retry_at = Some(Instant::now() + ACCEPT_RETRY);
-                    }
-                },
-            }
-        }
-    }
-
-    fn start_handshake(&mut self, socket: TcpStream) {
-        self.arrivals += 1;
-        let (acceptor, arrival) = (self.acceptor.clone(), self.arrivals);
-        let task = self.handshakes.spawn(async move {
-            let result = timeout(HANDSHAKE_TIMEOUT, acceptor.admit(socket)).await;
-            (arrival, result.unwrap_or_else(|elapsed| Err(elapsed.into())))
-        });
-        self.pending.insert(arrival, (Instant::now(), task));
-    }
-
-    fn abort_stale_handshakes(&mut self) {
-        while let Some(oldest) = self.pending.first_entry()
-            && oldest.get().0.elapsed() >= PENDING_GRACE
-        {
-            oldest.remove().1.abort();
-        }
-    }
-}
-
 impl Acceptor {
     /// Runs the TLS handshake if this node has credentials, and then takes the greeting.
     async fn admit(self: Arc<Self>, socket: TcpStream) -> io::Result<Connection> {
@@ -219,13 +134,10 @@ impl Acceptor {
         socket.peek(&mut first).await?;
         match (self.network.security().credentials(), first == [tls::HANDSHAKE_RECORD]) {
             (Some(credentials), true) => {
-                let acceptor = TlsAcceptor::from(credentials.tls().server);
-                let mut stream = Box::new(Box::pin(acceptor.accept(socket)).await?);
-                let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-                let (role, home) = (certificate.and_then(tls::role_of), self.home.clone());
+                let stream = credentials.accept(socket).await?;
+                let (role, home) = (stream.peer_role(), self.home.clone());
                 let greeting = async move {
-                    tcp::adopt(stream.get_mut().0)?;
-                    self.greet(self.network.tls_halves(stream), ends, role).await
+                    self.greet(self.network.tls_halves(stream.adopt()?), ends, Some(role)).await
                 };
                 AbortOnDropHandle::new(home.spawn(greeting)).await?
             }

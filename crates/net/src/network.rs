@@ -16,23 +16,21 @@ use tokio::{
     net::TcpStream,
     time::timeout,
 };
-use tokio_rustls::{TlsConnector, client::TlsStream};
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Credentials, Ends, Frame, FrameReader, FrameWriter, Greeting, IoThreads, Purpose, Role, Seal,
+    Credentials, Ends, Frame, FrameReader, FrameWriter, Greeting, Purpose, Role,
+    gate::HANDSHAKE_TIMEOUT,
     greeting::{Answer, HANDSHAKE_LIMITS},
     isolation::PartitionFilter,
     pacer::{Pacer, Priority},
     pages::PagesBudget,
-    tcp, tls,
+    tcp,
     writer::Sink,
 };
 
 /// Connecting is given up and retried soon, because the kernel's own retries back off and would
 /// notice a healed network seconds late.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
-pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Who may talk to a node.
 #[derive(Clone, Debug, Default)]
@@ -80,12 +78,6 @@ impl Security {
                 "run all nodes and commands as one user, or give the run --credentials",
             ))
         })
-    }
-
-    /// The seal of this node's role. Without credentials there is no secret, and it holds only
-    /// against those who do not know the place.
-    pub fn seal(&self) -> Seal {
-        self.credentials().map_or_else(|| Seal::derive([&[][..]]), Credentials::seal)
     }
 
     /// The node's credentials, if it uses TLS.
@@ -139,8 +131,6 @@ struct Shared {
     hooks: OnceLock<Hooks>,
     run: OnceLock<Arc<OnceLock<RunId>>>,
     pages: PagesBudget,
-    /// Runs the TLS handshakes of the connections that this node dials.
-    dialling_thread: OnceLock<IoThreads>,
 }
 
 impl Network {
@@ -154,7 +144,6 @@ impl Network {
             hooks,
             run: OnceLock::new(),
             pages: PagesBudget::new(),
-            dialling_thread: OnceLock::new(),
         }))
     }
 
@@ -254,7 +243,7 @@ impl Network {
         let (mut reader, mut writer) = match self.0.security.credentials() {
             None => self.plain_halves(socket),
             Some(credentials) => {
-                let secured = self.secure(socket, credentials, purpose.served_by()).await;
+                let secured = credentials.connect(socket, purpose.served_by()).await;
                 self.tls_halves(secured.map_err(explain)?)
             }
         };
@@ -276,24 +265,6 @@ impl Network {
         Ok(Connection { peer_name, peer_run, purpose, reader, writer }
             .establish(self.hooks())
             .await)
-    }
-
-    /// Anybody may answer at an address, so the handshake stays off the caller's thread.
-    async fn secure(
-        &self,
-        socket: TcpStream,
-        credentials: &Credentials,
-        role: Role,
-    ) -> io::Result<TlsStream<TcpStream>> {
-        let (connector, socket) =
-            (TlsConnector::from(credentials.tls().client), socket.into_std()?);
-        let handshake = async move {
-            connector.connect(tls::server_name(role), TcpStream::from_std(socket)?).await
-        };
-        let thread = self.0.dialling_thread.get_or_init(|| IoThreads::named("spareline-dial", 1));
-        let mut stream = AbortOnDropHandle::new(thread.spawn(handshake)).await??;
-        tcp::adopt(stream.get_mut().0)?;
-        Ok(stream)
     }
 
     pub(crate) fn hooks(&self) -> Hooks {

@@ -6,6 +6,7 @@
 use std::{
     fs, io,
     net::{IpAddr, SocketAddr},
+    os::fd::BorrowedFd,
 };
 
 use rustix::{
@@ -15,6 +16,7 @@ use rustix::{
     },
     process::geteuid,
 };
+use socket2::{SockAddr, SockRef};
 use tokio::net::TcpStream;
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
@@ -25,14 +27,15 @@ const TCP_LISTEN: u8 = 10;
 /// The two addresses of a connection.
 #[derive(Clone, Copy, Debug)]
 pub struct Ends {
-    own: SocketAddr,
-    peer: SocketAddr,
+    /// That of this process's socket.
+    pub own: SocketAddr,
+    /// That of the other.
+    pub peer: SocketAddr,
 }
 
 impl Ends {
     /// Those of a connected socket.
     pub fn of(socket: &TcpStream) -> io::Result<Self> {
-        let plain = |it: SocketAddr| SocketAddr::new(it.ip().to_canonical(), it.port());
         Ok(Self { own: plain(socket.local_addr()?), peer: plain(socket.peer_addr()?) })
     }
 
@@ -45,6 +48,23 @@ impl Ends {
             Some(uid) => Some(format!("uid {uid}")),
             None => Some("a user whom the kernel does not name".into()),
         }
+    }
+
+    /// Those of each connection that this process has.
+    pub fn of_this_process() -> io::Result<impl Iterator<Item = Self>> {
+        let address = |it: io::Result<SockAddr>| it.ok()?.as_socket().map(plain);
+        Ok(fs::read_dir("/proc/self/fd")?.filter_map(move |file| {
+            let number = file.ok()?.file_name().to_str()?.parse().ok()?;
+            // SAFETY: it is only asked for its addresses, which fails if it has been closed since.
+            let file = unsafe { BorrowedFd::borrow_raw(number) };
+            let socket = SockRef::from(&file);
+            Some(Self { own: address(socket.local_addr())?, peer: address(socket.peer_addr())? })
+        }))
+    }
+
+    /// Whether this process has the peer's socket too.
+    pub(crate) fn are_in_this_process(self) -> io::Result<bool> {
+        Ok(Self::of_this_process()?.any(|it| (it.own, it.peer) == (self.peer, self.own)))
     }
 
     /// See sock_diag(7).
@@ -100,6 +120,10 @@ impl Ends {
             })
         })
     }
+}
+
+fn plain(address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(address.ip().to_canonical(), address.port())
 }
 
 fn octets(ip: IpAddr) -> Vec<u8> {

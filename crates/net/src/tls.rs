@@ -3,9 +3,10 @@
 
 use std::{error::Error, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, RootCertStore,
-    ServerConfig, SignatureScheme,
+    CertificateError, ClientConfig, ConnectionCommon, DigitallySignedStruct, DistinguishedName,
+    RootCertStore, ServerConfig, SignatureScheme,
     client::{
         Resumption, WebPkiServerVerifier,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -24,6 +25,8 @@ use crate::Role;
 
 /// The first byte of every TLS connection, and of no greeting.
 pub(crate) const HANDSHAKE_RECORD: u8 = 0x16;
+/// The application protocol of a handshake that only renews another connection.
+pub(crate) const RENEWAL: &[u8] = b"spareline-renewal";
 
 /// A constant time for checking certificates. Credentials do not expire, so a wrong clock must not
 /// lock a machine out.
@@ -46,6 +49,45 @@ pub(crate) struct Configs {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub http: Arc<ServerConfig>,
+    pub renewal: Arc<ClientConfig>,
+    verifier: Arc<dyn ClientCertVerifier>,
+}
+
+impl Configs {
+    pub fn accepts(&self, session: &Session) -> bool {
+        let certificate = session.certificate.lock();
+        self.verifier.verify_client_cert(&certificate, &[], StoppedClock::READING).is_ok()
+    }
+}
+
+pub(crate) type Secret = [u8; 32];
+
+/// What a handshake has established.
+pub(crate) struct Session {
+    /// The peer's.
+    pub role: Role,
+    /// The latest that the peer has shown.
+    certificate: Mutex<CertificateDer<'static>>,
+    /// Only the two ends know these. In a renewal the caller says one, and the node the other.
+    pub question: Secret,
+    pub answer: Secret,
+}
+
+impl Session {
+    pub fn of<T>(connection: &ConnectionCommon<T>) -> Option<Self> {
+        let certificate = connection.peer_certificates()?.first()?;
+        let secret = |label: &[u8]| connection.export_keying_material([0; _], label, None).ok();
+        Some(Self {
+            role: role_of(certificate)?,
+            certificate: Mutex::new(certificate.clone()),
+            question: secret(b"EXPORTER-spareline-question")?,
+            answer: secret(b"EXPORTER-spareline-answer")?,
+        })
+    }
+
+    pub fn renew(&self, later: &Self) {
+        self.certificate.lock().clone_from(&later.certificate.lock());
+    }
 }
 
 pub(crate) fn server_name(role: Role) -> ServerName<'static> {
@@ -84,9 +126,10 @@ pub(crate) fn configure(authorities: &str, own: &str) -> Result<Configs, Box<dyn
                 }))
                 .with_single_cert(vec![certificate.clone()], key.clone_key())?;
         config.send_tls13_tickets = 0;
-        Ok::<_, rustls::Error>(Arc::new(config))
+        Ok::<_, rustls::Error>(config)
     };
-    let (http, server) = (server(Role::Host)?, server(Role::Monitor)?);
+    let (http, mut server) = (server(Role::Host)?, server(Role::Monitor)?);
+    server.alpn_protocols = vec![RENEWAL.into()];
     let servers = WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build()?;
     let mut client = ClientConfig::builder_with_details(provider, Arc::new(StoppedClock))
         .with_protocol_versions(&[&TLS13])?
@@ -94,7 +137,15 @@ pub(crate) fn configure(authorities: &str, own: &str) -> Result<Configs, Box<dyn
         .with_custom_certificate_verifier(Arc::new(Servers(servers)))
         .with_client_auth_cert(vec![certificate], key)?;
     client.resumption = Resumption::disabled();
-    Ok(Configs { client: Arc::new(client), server, http })
+    let mut renewal = client.clone();
+    renewal.alpn_protocols = vec![RENEWAL.into()];
+    Ok(Configs {
+        client: client.into(),
+        server: server.into(),
+        http: http.into(),
+        renewal: renewal.into(),
+        verifier,
+    })
 }
 
 /// Takes the place of a peer's intermediates. The run's authority signs every certificate itself,

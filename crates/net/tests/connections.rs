@@ -1,7 +1,16 @@
 //! Real sockets: credentials, strangers and partitions.
 
-use std::{net::SocketAddr, path::Path, time::Duration};
+use std::{
+    net::SocketAddr,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::Path,
+    time::Duration,
+};
 
+use rustls::{
+    client::verify_server_name,
+    pki_types::{CertificateDer, pem::PemObject},
+};
 use spareline_net::{
     Connection, Credentials, DialError, Frame, Network, Purpose, Role, Rotation, Security,
 };
@@ -113,9 +122,56 @@ async fn nodes_in_neighbouring_stages_of_a_rotation_accept_each_other_and_no_oth
         for (other, caller) in stages.iter().enumerate() {
             let are_neighbours = nth.abs_diff(other) < 2;
             assert_eq!(caller.dial(&address, Purpose::Shards).await.is_ok(), are_neighbours);
-            let sealed = caller.security().seal().close("here", b"text");
-            assert!(!are_neighbours || node.security().seal().open("here", &sealed).is_some());
         }
+    }
+}
+
+#[tokio::test]
+async fn a_rotation_closes_the_connections_of_the_old_key_and_no_others() {
+    let (dir, leaked) = (new_credentials(), tempfile::tempdir().unwrap());
+    for file in ["ca.pem", "host.pem"] {
+        std::fs::copy(dir.path().join(file), leaked.path().join(file)).unwrap();
+    }
+    let [first, second, old] = [&dir, &dir, &leaked].map(|it| certified(it.path(), Role::Host));
+    let mut pairs = Vec::new();
+    for (caller, node) in [(&old, &first), (&first, &old), (&first, &second)] {
+        let (address, mut accepted) = serve(node, Role::Host);
+        let near = caller.dial(&address, Purpose::Shards).await.unwrap();
+        pairs.push((near, accepted.recv().await.unwrap()));
+    }
+    for _ in 0..3 {
+        Credentials::rotate(dir.path(), &[]).unwrap();
+        for node in [&second, &first] {
+            node.security().credentials().unwrap().reload().unwrap();
+        }
+    }
+    let (mut near, mut far) = pairs.pop().unwrap();
+    for mut end in pairs.into_iter().flat_map(<[_; 2]>::from) {
+        assert!(timeout(300 * A_WHILE, end.reader.recv::<u8>()).await.unwrap().is_err());
+    }
+    assert!(timeout(A_WHILE, far.reader.recv::<u8>()).await.is_err());
+    near.writer.send(&7u8).await.unwrap();
+    assert_eq!(far.reader.recv::<u8>().await.unwrap(), 7);
+}
+
+#[test]
+fn a_rotation_keeps_the_files_access_and_the_pages_names() {
+    let dir = tempfile::tempdir().unwrap();
+    let names = ["c0.example.org", "10.0.0.1", "fd00::0:1"].map(String::from);
+    Credentials::create(dir.path(), &names).unwrap();
+    let file = dir.path().join("coordinator.pem");
+    std::fs::set_permissions(&file, PermissionsExt::from_mode(0o640)).unwrap();
+    let _only_root_can = std::os::unix::fs::chown(&file, None, Some(4242));
+    let access = || file.metadata().map(|it| (it.mode(), it.gid())).unwrap();
+    let before = access();
+    Credentials::rotate(dir.path(), &[]).unwrap();
+    assert!(Credentials::rotate(dir.path(), &["late".into()]).unwrap_err().cause.contains("late"));
+    Credentials::rotate(dir.path(), &names).unwrap();
+    assert_eq!(Credentials::rotate(dir.path(), &[]), Ok(Rotation::Done));
+    assert_eq!(access(), before);
+    let certificate = CertificateDer::from_pem_file(&file).unwrap();
+    for name in names {
+        verify_server_name(&(&certificate).try_into().unwrap(), &name.try_into().unwrap()).unwrap();
     }
 }
 

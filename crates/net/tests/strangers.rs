@@ -67,11 +67,12 @@ async fn a_callers_intermediates_are_never_searched() {
     let connector = TlsConnector::from(Arc::new(config.with_client_auth_cert(chain, key).unwrap()));
     let name = || "coordinator.spareline".try_into().unwrap();
 
-    let page = Credentials::load(dir.path(), Role::Coordinator).unwrap().http_server_config();
-    let (near, far) = tokio::io::duplex(1 << 16);
-    let (_near, far) =
-        tokio::join!(connector.connect(name(), near), TlsAcceptor::from(page).accept(far));
-    assert!(far.unwrap_err().to_string().contains("UnknownIssuer"));
+    let page = Credentials::load(dir.path(), Role::Coordinator).unwrap();
+    let socket = tokio::net::TcpListener::bind(ANY_PORT).await.unwrap();
+    let near = tokio::net::TcpStream::connect(socket.local_addr().unwrap()).await.unwrap();
+    let (far, _) = socket.accept().await.unwrap();
+    let (_near, far) = tokio::join!(connector.connect(name(), near), page.accept_reader(far));
+    assert!(far.err().unwrap().to_string().contains("UnknownIssuer"));
 
     let network = certified(dir.path(), Role::Coordinator);
     let mut listener =
@@ -116,20 +117,4 @@ async fn strangers_are_turned_away_while_the_nodes_thread_is_blocked() {
     assert!(tokio::time::timeout(Duration::ZERO, &mut dialling).await.is_err());
     talk_nonsense(stranger.accept().unwrap().0).unwrap();
     assert!(dialling.await.is_err());
-}
-
-#[test]
-fn a_seal_opens_only_with_the_same_credentials_at_the_same_place() {
-    let (ours, theirs) = (new_credentials(), new_credentials());
-    let seal = |dir: &tempfile::TempDir| certified(dir.path(), Role::Host).security().seal();
-    let mut sealed = seal(&ours).close("here", b"the content");
-    assert!(!sealed.windows(7).any(|it| it == b"content"));
-    assert_eq!(seal(&ours).open("here", &sealed).unwrap(), b"the content");
-    assert_eq!(seal(&ours).open("there", &sealed), None);
-    assert_eq!(seal(&theirs).open("here", &sealed), None);
-    assert_eq!(Security::Loopback.seal().open("here", &sealed), None);
-    sealed[0] ^= 1;
-    for length in 0..=sealed.len() {
-        assert_eq!(seal(&ours).open("here", &sealed[..length]), None);
-    }
 }

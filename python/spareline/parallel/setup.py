@@ -12,6 +12,7 @@ A process whose set-up belongs to another group, or to an earlier start of this 
 alone. The other ranks keep their processes.
 """
 
+import secrets
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -24,14 +25,14 @@ from typing import Any, NoReturn, Protocol, TypeVar
 import torch.distributed as dist
 
 from spareline import timeouts, torch_compat
-from spareline._native import Assignment, Host, Peer, Seal
+from spareline._native import Assignment, Host, Peer
 from spareline.background import exiting, in_background
 from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit
 from spareline.parallel.connections import identify
 from spareline.parallel.process_group import Call, Flow, GuardedWork, Subgroup
 from spareline.parallel.router import Router
 from spareline.parallel.setup_record import Entry, Record, Signer, record_holders
-from spareline.tcp_store import SealedStore, store_of
+from spareline.tcp_store import HostValues, store_of
 
 T = TypeVar("T")
 
@@ -41,6 +42,7 @@ _DONE = "setup-done"
 _SESSION = "setup-session/{}"
 _ENTERED = "setup-entered/{}"
 # A key in the store of rank 0: some process among these members must run set-up together.
+# Its value is their secret.
 _WANTED = "setup-wanted/{}"
 
 
@@ -53,15 +55,15 @@ class GroupSetup:
         self,
         host: Host,
         store: dist.Store,
-        seal: Seal,
         router: Router,
         whole_group: Subgroup,
     ) -> None:
         self._host, self._store, self._router = host, store, router
-        self._seal, self._whole_group = seal, whole_group
+        self._whole_group = whole_group
         self._rank, self._ranks = whole_group.rank, len(whole_group.ranks)
         #: Names the processes that ran this set-up together. `None` before the first collective.
         self.session: str | None = None
+        self._secret = ""
         #: The record that is being written or read. `None` if this set-up cannot be recorded.
         self._record: Record | None = None
         #: The entries that are still to be replayed. `None` unless set-up runs from a record.
@@ -104,6 +106,11 @@ class GroupSetup:
         else:
             return GuardedWork(work, partial(_wait_and_keep, work, entries))
         return work
+
+    def secret(self) -> str:
+        """Known only to the processes that ran this set-up together, and to their replacements."""
+        self._begin()
+        return self._secret
 
     def recorded_findings(self) -> Any:
         """Ends the script's own set-up. Returns `None` if the group must now warm up together."""
@@ -164,7 +171,7 @@ class GroupSetup:
             assignment = self._assignment()
             if assignment.peers and (record := self._fetch_record()):
                 self._record, self._replay = record, iter(record.entries)
-                self.session = record.session
+                self._secret, self.session = record.secret, record.session
             elif assignment.peers and assignment.is_member:
                 self._meet_new_group(assignment.peers)
             else:
@@ -172,7 +179,8 @@ class GroupSetup:
 
     def _meet_new_group(self, peers: list[Peer]) -> None:
         members = identify(peers)
-        self._ask(0, lambda store, _: store.set(_WANTED.format(members), ""))
+        key, offer = _WANTED.format(members), secrets.token_hex()
+        self._secret = self._ask(0, lambda store, _: store.compare_set(key, "", offer)).decode()
         self._router.connect(peers, None)
         self._watch = None if self.watch is None else self.watch(peers)
         try:
@@ -185,12 +193,12 @@ class GroupSetup:
                     raise
                 time.sleep(_POLL_S)
         else:
-            self._record, self.session = Record(members), members
+            self._record, self.session = Record(members, secret=self._secret), members
             self._settled_members.add(members)
 
     def _fetch_record(self) -> Record | None:
         def load(store: dist.Store, holder: Peer) -> Record | None:
-            return Record.load(SealedStore(store, holder, self._seal), self._rank)
+            return Record.load(HostValues(store, holder), self._rank)
 
         for holder in record_holders(self._rank, self._ranks):
             if record := self._ask(holder, load):
@@ -206,7 +214,7 @@ class GroupSetup:
 
     def _save(self, store: dist.Store, holder: Peer) -> None:
         if self._record is not None:
-            self._record.save(SealedStore(store, holder, self._seal), self._rank)
+            self._record.save(HostValues(store, holder), self._rank)
 
     def _save_early(self, peers: list[Peer], rank: int) -> None:
         """Gives a new holder the record before they meet, which this very rank may prevent.
@@ -298,7 +306,7 @@ class GroupSetup:
         return bool(peers) and peers[rank].incarnation == peer.incarnation
 
     def _watch_for_requests(self) -> None:
-        watched, sample = None, self._seal.close("", b"")
+        watched = None
         while not exiting.wait(_POLL_S):
             assignment = self._host.assignment()
             # A request among the group's present processes is not for one that prepares to join it.
@@ -309,10 +317,6 @@ class GroupSetup:
                 in_background("restart request", partial(self._watch_members, peers))
                 for rank in record_holders(self._rank, self._ranks) if self.is_recorded else []:
                     in_background("record", partial(self._save_early, peers, rank))
-            # A rotation of the credentials has dropped the key of the record's copies.
-            if peers and members in self._settled_members and self._seal.open("", sample) is None:
-                sample = self._seal.close("", b"")
-                self._start_saves(peers)
 
     def _is_unsettled(self, members: str) -> bool:
         """Whether these are the group's processes, and have yet to meet."""

@@ -5,8 +5,7 @@ collectives. If it makes the calls that its predecessor made, and sends the same
 other ranks would have answered as they did then. So it is given those answers. At the first
 difference that no longer holds, and the whole group has to run set-up again.
 
-The script may unpickle those answers, so a record is sealed. A process runs set-up only once, and
-so there is only one record that a holder can ever have been given for a rank.
+A process runs set-up only once, so a holder can only ever have been given one record for a rank.
 """
 
 import io
@@ -24,7 +23,7 @@ import torch.distributed as dist
 from torch import Tensor, nn
 
 from spareline.parallel.process_group import Call, tensors_in
-from spareline.tcp_store import SealedStore
+from spareline.tcp_store import HostValues
 from spareline.tensors import Memory, memory, overwrite
 
 #: A rank that receives more than this during set-up keeps no record. Three processes hold each.
@@ -59,12 +58,14 @@ class Record:
     entries: list[Entry] = field(default_factory=list)
     #: What the first warm-up pass, which ends set-up, showed about the script. It is JSON.
     findings: Any = None
+    #: The key with which these processes authenticate their objects.
+    secret: str = ""
 
     @property
     def is_complete(self) -> bool:
         return all(entry.outputs is not None for entry in self.entries)
 
-    def save(self, store: SealedStore, rank: int) -> None:
+    def save(self, store: HostValues, rank: int) -> None:
         if store.get(_key(rank)) is not None:
             return
         outputs = [entry.outputs or b"" for entry in self.entries]
@@ -72,19 +73,21 @@ class Record:
         for start in range(0, len(data), _CHUNK_BYTES):
             store.set(_chunk_key(rank, self.session, start), data[start : start + _CHUNK_BYTES])
         sizes = [(e.signature, len(kept)) for e, kept in zip(self.entries, outputs, strict=True)]
-        store.set(_key(rank), json.dumps([self.session, sizes, self.findings]).encode())
+        store.set(
+            _key(rank), json.dumps([self.session, sizes, self.findings, self.secret]).encode()
+        )
 
     @classmethod
-    def load(cls, store: SealedStore, rank: int) -> "Record | None":
+    def load(cls, store: HostValues, rank: int) -> "Record | None":
         if (header := store.get(_key(rank))) is None:
             return None
-        session, sizes, findings = json.loads(header)
+        session, sizes, findings, secret = json.loads(header)
         starts = range(0, sum(size for _, size in sizes), _CHUNK_BYTES)
         chunks = [store.get(_chunk_key(rank, session, start)) for start in starts]
         if None in chunks:
             return None
         data, at = b"".join(filter(None, chunks)), 0
-        record = cls(session, findings=findings)
+        record = cls(session, findings=findings, secret=secret)
         for signature, size in sizes:
             record.entries.append(Entry(signature, data[at : at + size]))
             at += size

@@ -11,7 +11,7 @@ pub struct Args {
     /// The folder to make them in. Only --rotate overwrites anything in it
     dir: PathBuf,
     /// Replace the folder's set without stopping the run. It takes three calls, and each says what
-    /// to do before the next. Give --page-name to the first
+    /// to do before the next. The page keeps its names, unless the first has --page-name
     #[arg(long)]
     rotate: bool,
     /// A host name or IP address under which browsers will open the status page

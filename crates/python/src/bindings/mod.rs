@@ -48,7 +48,7 @@ mod _native {
         main,
         memory::Bytes,
         peer::Peer,
-        privacy::{Seal, addresses_of, own_folder},
+        privacy::{Rendezvous, Tunnel, addresses_of, own_folder, stranger_at},
         roster::Roster,
         sigterm::{catch_sigterm, has_caught_sigterm, release_sigterm},
         snapshot::{Snapshot, View},

@@ -1,37 +1,71 @@
 //! What keeps strangers out of a host's store and its folder.
 
-use std::{net::IpAddr, path::PathBuf};
+use std::{
+    net::{IpAddr, SocketAddr, TcpListener},
+    os::fd::{FromRawFd, RawFd},
+    path::PathBuf,
+};
 
 use pyo3::prelude::*;
-use spareline_net::{Role, Security};
+use spareline_net::{self as net, Ends, Role, Security};
 
 use super::failure;
 
-/// See [`spareline_net::Seal`].
+/// See [`net::Rendezvous`].
 #[pyclass(frozen, module = "spareline._native")]
-pub struct Seal {
-    /// Its seal follows a rotation of the credentials.
-    security: Security,
-    /// Whether it is from credentials. Anybody can make one that is not.
-    #[pyo3(get)]
-    is_secret: bool,
+pub struct Rendezvous(net::Rendezvous);
+
+/// See [`net::ServedStore`].
+#[pyclass(frozen, module = "spareline._native")]
+struct ServedStore {
+    _store: net::ServedStore,
+}
+
+/// See [`net::Tunnel`].
+#[pyclass(frozen, module = "spareline._native")]
+pub struct Tunnel(net::Tunnel);
+
+#[pymethods]
+impl Rendezvous {
+    #[new]
+    fn new(credentials: Option<PathBuf>, is_insecure: bool) -> PyResult<Self> {
+        let security = Security::from_flags(credentials.as_deref(), Role::Host, is_insecure);
+        Ok(Self(net::Rendezvous::new(security.map_err(failure)?)))
+    }
+
+    fn serve(&self, listener: RawFd) -> PyResult<ServedStore> {
+        // SAFETY: the caller has detached the descriptor from its socket.
+        Ok(ServedStore { _store: self.0.serve(unsafe { TcpListener::from_raw_fd(listener) })? })
+    }
+
+    fn tunnel(&self, ip: &str, port: u16) -> PyResult<Tunnel> {
+        Ok(Tunnel(self.0.tunnel((ip.parse::<IpAddr>()?, port).into())?))
+    }
 }
 
 #[pymethods]
-impl Seal {
-    #[new]
-    fn new(credentials: Option<PathBuf>) -> PyResult<Self> {
-        let security = Security::from_flags(credentials.as_deref(), Role::Host, false);
-        Ok(Self { security: security.map_err(failure)?, is_secret: credentials.is_some() })
+impl Tunnel {
+    #[getter]
+    fn port(&self) -> u16 {
+        self.0.port
     }
+}
 
-    fn close(&self, py: Python<'_>, place: &str, content: &[u8]) -> Vec<u8> {
-        py.detach(|| self.security.seal().close(place, content))
-    }
-
-    fn open(&self, py: Python<'_>, place: &str, sealed: &[u8]) -> Option<Vec<u8>> {
-        py.detach(|| self.security.seal().open(place, sealed))
-    }
+/// Names a user, other than `users`, who has called from loopback at a `sockaddr` in `addresses`.
+#[pyfunction]
+pub fn stranger_at(py: Python<'_>, addresses: &[u8], users: Vec<u32>) -> PyResult<Option<String>> {
+    let is_listed = |own: SocketAddr| {
+        let port = own.port().to_be_bytes();
+        let packed = match own.ip() {
+            IpAddr::V4(ip) => [&port[..], &ip.octets()].concat(),
+            IpAddr::V6(ip) => [&port[..], &[0; 4], &ip.octets()].concat(),
+        };
+        addresses.windows(packed.len()).any(|it| it == packed)
+    };
+    py.detach(|| {
+        let local = Ends::of_this_process()?.filter(|it| it.peer.ip().is_loopback());
+        Ok(local.filter(|it| is_listed(it.own)).find_map(|it| it.stranger(&users)))
+    })
 }
 
 /// See [`spareline_node::own_folder`].

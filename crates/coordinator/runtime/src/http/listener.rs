@@ -28,7 +28,6 @@ use tokio::{
     task::JoinHandle,
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsAcceptor;
 
 use super::readers::Readers;
 
@@ -74,8 +73,7 @@ async fn admit(
     };
     match readers {
         Readers::Holders(credentials) => {
-            let tls = TlsAcceptor::from(credentials.http_server_config());
-            let stream = timeout(IDLE_MAX, tls.accept(stream)).await??;
+            let stream = timeout(IDLE_MAX, credentials.accept_reader(stream)).await??;
             is_known.store(true, Relaxed);
             converse(stream, router, &is_known).await
         }
