@@ -17,7 +17,7 @@ from spareline._native import Peer
 from spareline.background import exiting, in_background
 from spareline.connection import Connection
 from spareline.data.packing import pack
-from spareline.tcp_store import SealedStore, store_of
+from spareline.tcp_store import HostValues, store_of
 
 # Keys in the lender's store.
 _WANTED, _REQUESTS, _ANSWER, _PIECE = "batch/wanted", "batch/requests", "batch/answer", "batch/{}"
@@ -45,7 +45,7 @@ def serve(
                 continue
             if (slot := connection.host.assignment()) is None or not slot.peers:
                 continue
-            store = SealedStore(server.store, slot.peers[slot.rank], server.seal)
+            store = HostValues(server.store, slot.peers[slot.rank])
             answered, wanted = requests, store.get(_WANTED) or b""
             try:
                 if is_to_come(*json.loads(wanted)):
@@ -72,7 +72,7 @@ def borrow(connection: Connection, lender: Peer | None, group: int, batch: int) 
     def fetch(lender: Peer) -> bytes:
         nonlocal heard_at
         with store_of(lender, lambda: is_wanted, "batch") as plain:
-            store = SealedStore(plain, lender, connection.store.seal)
+            store = HostValues(plain, lender)
             store.set(_WANTED, wanted)
             request = plain.add(_REQUESTS, 1)
             while is_wanted and not exiting.wait(_POLL_S / 5):

@@ -8,10 +8,10 @@ store while the transfer's communicator connects.
 from collections.abc import Callable
 from concurrent.futures import wait
 
-from spareline._native import Roster, Seal
+from spareline._native import Roster
 from spareline.background import exiting, in_background
 from spareline.data.resume_points import ResumePoints
-from spareline.tcp_store import SealedStore, StoreServer, store_of
+from spareline.tcp_store import HostValues, StoreServer, store_of
 
 # A TCPStore takes values of up to 8 MiB. A group with a larger point waits in vain, and resyncs.
 _POINT_BYTES_MAX = 8_000_000
@@ -20,15 +20,13 @@ _POLL_S = 0.02
 
 def offer_points(roster: Roster, points: ResumePoints, server: StoreServer) -> None:
     if roster.lane and roster.lane[1] == _first_sender(roster):
-        store = SealedStore(server.store, roster.lane[0][roster.lane[1]], server.seal)
+        store = HostValues(server.store, roster.lane[0][roster.lane[1]])
         for group in roster.receivers.values():
             if len(point := points.encoded(group)) <= _POINT_BYTES_MAX:
                 store.set(_key(group), _stamp(roster) + point)
 
 
-def fetch_point(
-    roster: Roster, points: ResumePoints, seal: Seal, is_cancelled: Callable[[], bool]
-) -> bool:
+def fetch_point(roster: Roster, points: ResumePoints, is_cancelled: Callable[[], bool]) -> bool:
     """Returns whether `points` now has the point of this host's group."""
     if roster.lane is None:
         return False
@@ -38,7 +36,7 @@ def fetch_point(
     def fetch() -> bytes | None:
         with store_of(sender, lambda: is_wanted, "resume point") as store:
             while is_wanted and not exiting.wait(_POLL_S):
-                value = SealedStore(store, sender, seal).get(_key(group)) or b""
+                value = HostValues(store, sender).get(_key(group)) or b""
                 if value.startswith(_stamp(roster)):
                     return value.removeprefix(_stamp(roster))
         return None

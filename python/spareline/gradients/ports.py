@@ -366,7 +366,7 @@ def _behind_one_port(
 def serve(connection: Connection, device: torch.device) -> None:
     """Lets the two hosts of a lane measure their paths to this one. See `witness`."""
     store = connection.store.store
-    own = Peer(store.host, store.port)
+    own = connection.store.peer
 
     def answer(number: int) -> None:
         meter = _Meter(device, SideStream(device), math.inf)

@@ -29,7 +29,7 @@ _log = logging.getLogger(__name__)
 def serve(connection: Connection, gpu: torch.device) -> None:
     """Makes this host a witness for all who ask. Only the first call has an effect."""
     store = connection.store.store
-    own = Peer(store.host, store.port)
+    own = connection.store.peer
 
     def answer_requests() -> None:
         answered, stream = 0, None

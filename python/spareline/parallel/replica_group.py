@@ -75,9 +75,7 @@ class ReplicaGroup:
             tuple(range(self.size)), self.rank, backends, "spareline"
         )
         server = connection.store
-        self.setup = GroupSetup(
-            connection.host, server.store, server.seal, self.router, self._own.subgroup
-        )
+        self.setup = GroupSetup(connection.host, server.store, self.router, self._own.subgroup)
         self._setup_subgroups: list[Subgroup] = []
         #: The group of this process's last successful rendezvous.
         self._last_met: GroupMembers | None = None

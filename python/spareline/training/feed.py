@@ -224,8 +224,7 @@ class Feed:
         if isinstance(task, Task.Exchange) and task.roster.receivers:
             returning.offer_points(task.roster, points, connection.store)
         elif isinstance(task, Task.Connect):
-            seal = connection.store.seal
-            if not returning.fetch_point(task.roster, points, seal, connection.host.cancelled):
+            if not returning.fetch_point(task.roster, points, connection.host.cancelled):
                 return False
             self.prepare_stream()
         return True
