@@ -14,7 +14,7 @@ from spareline._native import Task
 from spareline.connection import Connection
 from spareline.errors import ExitReason, RestartRequired, RunExit, refusal
 from spareline.gradients import ports, witness
-from spareline.parallel import replica_group
+from spareline.parallel import objects, replica_group
 from spareline.parallel.backends import Backends
 from spareline.training.rendezvous_watch import SetupWatch
 
@@ -84,6 +84,7 @@ def init_process_group(
     _take_rank(connection, slot, is_rank_unread)
     group = replica_group.join(connection, slot, Backends.named(backend, timeout), device)
     group.setup.watch = partial(SetupWatch, group)
+    objects.authenticate(group)
     dist.init_process_group(
         backend, store=dist.HashStore(), rank=slot.rank, world_size=slot.ranks, timeout=timeout
     )

@@ -1,0 +1,50 @@
+"""Keeps object collectives from unpickling what no rank of the group has sent.
+
+Neither Gloo nor NCCL knows who is at the other end. So each object travels with a MAC, whose key
+the ranks have agreed on in a store that admits only the run's hosts.
+"""
+
+import hmac
+from collections.abc import Callable
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+
+from spareline import torch_compat
+from spareline.parallel.process_group import ProxyGroup
+from spareline.parallel.replica_group import ReplicaGroup
+
+_MAC_BYTES = 32
+
+
+def authenticate(ranks: ReplicaGroup) -> None:
+    def mac_of(data: Tensor) -> bytes:
+        return hmac.digest(ranks.setup.secret().encode(), data.numpy().data, "sha256")
+
+    def pack(plain: Callable[..., Any], obj: Any, device: Any, group: Any, *more: Any) -> Any:
+        if not _is_among_ranks(group):
+            return plain(obj, device, group, *more)
+        data, size = plain(obj, "cpu", group, *more)
+        size = (size + _MAC_BYTES).to(device)
+        ranks.router.bind(size.device)  # The ranks may meet for the first time.
+        mac = torch.frombuffer(bytearray(mac_of(data)), dtype=torch.uint8)
+        return torch.cat([data, mac]).to(device), size
+
+    def unpack(plain: Callable[..., Any], tensor: Tensor, size: Any, group: Any, *more: Any) -> Any:
+        if not _is_among_ranks(group):
+            return plain(tensor, size, group, *more)
+        received = tensor[: int(size)].cpu()
+        data, mac = received[:-_MAC_BYTES], received[-_MAC_BYTES:]
+        if not hmac.compare_digest(mac.numpy().tobytes(), mac_of(data)):
+            ranks.router.check()  # An aborted collective leaves garbage.
+            raise dist.DistNetworkError("an object has arrived that no rank of this group has sent")
+        return plain(data, len(data), group, *more)
+
+    torch_compat.wrap_object_codec(pack, unpack)
+
+
+def _is_among_ranks(group: dist.ProcessGroup | None) -> bool:
+    group = group or dist.group.WORLD
+    return isinstance(group, ProxyGroup) and len(group.subgroup.ranks) > 1
