@@ -22,6 +22,23 @@ def keep_on_loopback() -> None:
         sys.meta_path.insert(0, _PatchOnImport())
 
 
+def refuse_open_store() -> None:
+    """For a group that was made before the patch, where Python has not run `sitecustomize`."""
+    dist: Any = sys.modules.get("torch.distributed")
+    if _MODULE not in sys.modules or sys.modules[_MODULE].TCPStore is not dist.TCPStore:
+        return
+    store = dist.group.WORLD.get_group_store() if dist.is_initialized() else None
+    while isinstance(store, dist.PrefixStore):
+        store = store.underlying_store
+    if isinstance(store, dist.TCPStore) and _loopback(store.host, dist.get_world_size()):
+        from spareline.errors import refusal  # `sitecustomize` loads this module alone.
+
+        raise refusal(
+            "the store of the script's process group listens on every interface",
+            "import spareline before torch.distributed.init_process_group()",
+        )
+
+
 class _PatchOnImport(MetaPathFinder):
     def find_spec(self, name: str, path: Any, target: Any = None) -> ModuleSpec | None:
         if name != _MODULE or (spec := PathFinder.find_spec(name, path, target)) is None:

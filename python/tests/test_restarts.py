@@ -317,6 +317,7 @@ def test_a_compile_cache_that_others_can_write_to_is_not_used(
     subprocess.run([sys.executable, "-m", "venv", "--without-pip", tmp_path / "env"], check=True)
     (site,) = tmp_path.glob("env/lib/*/site-packages")
     (site / "early.pth").write_text("import tempfile; tempfile.gettempdir()" * is_chosen_early)
+    (site / "package.pth").write_text(str(Path(spareline.__file__).parents[1]))
     (cache := tmp_path / f"torchinductor_{getpass.getuser()}").mkdir()
     cache.chmod(0o777)
     monkeypatch.setenv("TMPDIR", str(tmp_path))

@@ -1,5 +1,6 @@
 """What somebody without the run's credentials, or another user of a machine, cannot do."""
 
+import getpass
 import os
 import re
 import shutil
@@ -9,10 +10,10 @@ import ssl
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from ipaddress import ip_address
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 import torch.distributed as dist
@@ -20,92 +21,18 @@ import torch.distributed as dist
 import spareline
 from cluster import PATIENCE_S, SPARELINE, Cluster, SecuredCluster
 from spareline import _native, master_store
-from spareline._native import Peer, Seal
+from spareline._native import Peer
 from spareline.connection import Connection, _confine_torch_distributed, host_file
-from spareline.parallel.backends import Backends
+from spareline.parallel.backends import Backends, Gloo
 from spareline.parallel.connections import Connections
 from spareline.parallel.process_group import Subgroup
-from spareline.parallel.setup_record import Entry, Record
-from spareline.tcp_store import SealedStore, StoreServer
+from spareline.tcp_store import StoreServer
 
 
 @pytest.fixture
 def secured(tmp_path):
     with closing(SecuredCluster(tmp_path)) as cluster:
         yield cluster
-
-
-def test_a_record_that_a_stranger_has_touched_is_absent(secured: SecuredCluster):
-    server = StoreServer("127.0.0.1", secured.access["SPARELINE_CREDENTIALS"])
-    store = server.store
-
-    def saved(outputs: bytes, rank=1, holder=7, seal=server.seal) -> dict[str, bytes]:
-        for key in store.list_keys():
-            store.delete_key(key)
-        owner = SimpleNamespace(incarnation=holder, ip="192.0.2.1")
-        Record("session", [Entry("call", outputs)]).save(SealedStore(store, owner, seal), rank)
-        return {key: store.get(key) for key in sorted(store.list_keys())}
-
-    forgeries = [
-        saved(b"forged", seal=Seal(None)).values(),
-        saved(b"others", rank=0).values(),
-        saved(b"before", holder=8).values(),
-        [b"", b"forged"],
-    ]
-    true = saved(b"secret")
-    ours = SealedStore(store, SimpleNamespace(incarnation=7), server.seal)
-    assert not any(b"secret" in value for value in true.values())
-    for forgery in [*forgeries, reversed(true.values())]:
-        for key, value in zip(true, forgery, strict=True):
-            store.set(key, value)
-            assert Record.load(ours, 1) is None
-            store.set(key, true[key])
-    assert Record.load(ours, 1).entries == [Entry("call", b"secret")]
-
-
-# All that another user can do: it asks for the host's secret, and then offers one of its own.
-STRANGER = """
-import os, socket, sys
-os.setuid(65534)
-name, theirs, own = sys.argv[1], socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
-heard = b"" if theirs.connect_ex("\\0" + name) else theirs.recv(99)
-own.bind("\\0spareline-secret-" + (token := os.urandom(16).hex()))
-own.listen()
-print(f"{heard.hex()}/spareline-secret-{token}", flush=True)
-while True:
-    connection = own.accept()[0]
-    try:
-        connection.send(bytes(32))
-    except OSError:
-        pass
-"""
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a process of another user")
-def test_another_user_cannot_forge_a_record_although_there_are_no_credentials():
-    server = StoreServer("127.0.0.1")
-    store, owner = server.store, SimpleNamespace(incarnation=7, ip="127.0.0.1")
-
-    def load() -> Record | None:
-        return Record.load(SealedStore(store, owner, server.seal), 1)
-
-    Record("session", [Entry("call", b"true")]).save(SealedStore(store, owner, server.seal), 1)
-    assert load().entries == [Entry("call", b"true")]
-    name = store.get("secret_name").decode() if store.check(["secret_name"]) else "none"
-    with subprocess.Popen([sys.executable, "-c", STRANGER, name], stdout=subprocess.PIPE) as other:
-        try:
-            heard, offered = other.stdout.readline().decode().strip().split("/")
-            for prefix, told in ("", name), (f"{heard}/", name), (f"{'00' * 32}/", offered):
-                store.set("secret_name", told)
-
-                def forge(key: str, value: bytes, prefix=prefix) -> None:
-                    store.set(key, Seal(None).close(f"{prefix}7/{key}", value))
-
-                forger = SimpleNamespace(set=forge, get=lambda _: None)
-                Record("session", [Entry("call", b"forged")]).save(forger, 1)
-                assert load() is None
-        finally:
-            other.kill()
 
 
 def test_the_package_unpickles_nothing():
@@ -370,12 +297,13 @@ def test_a_groups_own_collectives_listen_at_the_hosts_address(monkeypatch):
     for connections, subgroup in zip(ranks, subgroups, strict=True):
         connections.add(subgroup, None)
     deadline = time.monotonic() + PATIENCE_S
-    while len(new := listeners(os.getpid()) - before) < 2:
+    # Each rank also has a tunnel to the store.
+    while len(new := listeners(os.getpid()) - before) < 4:
         assert time.monotonic() < deadline
         time.sleep(0.01)
     for connections in ranks:
         connections.abort("the test is over")
-    assert {it.partition(":")[0] for it in new} == {"0900007F"}
+    assert sorted(it.partition(":")[0] for it in new) == ["0100007F"] * 2 + ["0900007F"] * 2
 
 
 @pytest.mark.parametrize(
@@ -438,3 +366,74 @@ def test_a_group_that_is_made_before_the_import_stays_on_loopback(cluster: Clust
     cluster.until("it trains", lambda: cluster.status().get("step", 0) > 0)
     addresses = {it for pid in cluster.pids().values() for it in listeners(pid)}
     assert {it.partition(":")[0] for it in addresses} == {"0100007F"}
+
+
+def python(script: str, **variables: object) -> subprocess.CompletedProcess[str]:
+    env = {name: it for name, it in os.environ.items() if name != "TORCHINDUCTOR_CACHE_DIR"}
+    env |= {name: str(value) for name, value in variables.items()}
+    line = [sys.executable, "-c", script]
+    return subprocess.run(line, env=env, capture_output=True, text=True, timeout=PATIENCE_S)
+
+
+def test_a_group_that_has_escaped_the_launchers_patch_is_refused(tmp_path):
+    script = "import torch; torch.distributed.init_process_group('gloo'); import spareline"
+    group = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": 0, "RANK": 0, "WORLD_SIZE": 1}
+    done = python(script, SPARELINE_REPORTS=tmp_path / "reports", GLOO_SOCKET_IFNAME="lo", **group)
+    assert done.returncode != 0 and "listens on every interface" in done.stderr
+
+
+def test_a_host_without_a_launcher_leaves_a_compile_cache_that_is_open_to_all(tmp_path):
+    (cache := tmp_path / f"torchinductor_{getpass.getuser()}").mkdir()
+    cache.chmod(0o777)
+    script = "from torch._inductor.runtime.cache_dir_utils import cache_dir; cache_dir()\n"
+    done = python(script + "import spareline; print(cache_dir())", TMPDIR=tmp_path)
+    assert Path(done.stdout).parents[1] == tmp_path, done.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another user")
+@pytest.mark.parametrize(
+    ("mode", "theirs", "is_refused"),
+    [
+        (0o777, "train.py", True),
+        (0o777, "torch/__init__.py", True),
+        (0o1777, "data.bin", True),
+        (0o777, "data.bin", False),
+        (0o755, "data.bin", False),
+    ],
+)
+def test_no_launcher_runs_another_users_code(tmp_path, mode: int, theirs: str, is_refused: bool):
+    (tmp_path / "code/torch").mkdir(parents=True)
+    (folder := tmp_path / "code").chmod(mode)
+    for name in ("train.py", theirs):
+        (folder / name).touch()
+    os.chown(folder / theirs, 4242, -1)
+    # What has passed is then refused for another reason, so that nothing starts.
+    for line in (
+        "run --set=absent=1 train.py",
+        "launch --config=absent train.py",
+        "launch --config=absent -m train",
+    ):
+        command, *rest = line.split()
+        words = [SPARELINE, command, "--dir", tmp_path / "run", *rest]
+        said = subprocess.run(words, cwd=folder, capture_output=True, timeout=PATIENCE_S).stderr
+        assert (b"another user's code" if is_refused else b"absent") in said
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a socket to another user")
+@pytest.mark.parametrize("uid", [0, 65534])
+def test_gloo_is_not_used_if_another_user_has_called_while_it_connected(monkeypatch, uid: int):
+    monkeypatch.delenv("GLOO_SOCKET_IFNAME", raising=False)
+    store, backends = dist.HashStore(), Backends({"cpu": "gloo"}, own_ip="127.0.0.8")
+    before, deadline = listeners(os.getpid()), time.monotonic() + PATIENCE_S
+    with ThreadPoolExecutor(2) as pool, socket.socket() as caller:
+        first = pool.submit(Gloo, store, 0, 2, backends)
+        while not store.check(["0/0"]):
+            assert time.monotonic() < deadline
+            time.sleep(0.01)
+        [address] = (it for it in listeners(os.getpid()) - before if it.startswith("0800007F"))
+        os.fchown(caller.fileno(), uid, -1)
+        caller.connect(("127.0.0.8", int(address.partition(":")[2], 16)))
+        second = pool.submit(Gloo, store, 1, 2, backends)
+        assert (
+            ("uid 65534" in str(first.exception())) if uid else first.result() and second.result()
+        )

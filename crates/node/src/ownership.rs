@@ -24,7 +24,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{Mode, OFlags, readlinkat},
+    fs::{Mode, OFlags, StatVfsMountFlags, readlinkat, statvfs},
     io::{DupFlags, Errno, dup3},
     process::{getegid, geteuid, getgroups},
 };
@@ -80,6 +80,56 @@ pub fn check_path(path: &Path) -> Result<(), Refusal> {
         Err(Failure::Unsafe(refusal)) => Err(refusal),
         Ok(_) | Err(Failure::Io(_)) => Ok(()),
     }
+}
+
+/// Refuses a script that another user may have written, or beside which they can leave a module.
+/// For `python -m`, pass the working folder.
+pub fn check_script(path: &Path) -> Result<(), Refusal> {
+    let check = || {
+        let trusted = [store_users(), owners_of_mounts(&path.canonicalize()?)].concat();
+        let reach = |path: &Path| -> Result<PathBuf, Failure> {
+            let reached = follow(path, false, &trusted, 0)?;
+            let found = reached.metadata()?;
+            // A container's volume passes, but `/tmp` is root's too.
+            let is_like_tmp = found.mode() & STICKY != 0 && !is_read_only(&reached);
+            if !is_volumes(&found) || is_like_tmp {
+                check_closed(&reached, &found)?;
+            }
+            Ok(reached)
+        };
+        let script = reach(path)?;
+        let folder = reach(script.parent().filter(|_| script.is_file()).unwrap_or(&script))?;
+        if folder.metadata()?.mode() & ALL_WRITE != 0 {
+            for entry in fs::read_dir(folder)? {
+                let path = entry?.path();
+                let is_module =
+                    path.extension().is_some_and(|it| it == "py" || it == "pyc" || it == "so");
+                let module = if is_module { path } else { path.join("__init__.py") };
+                module.exists().then(|| reach(&module)).transpose()?;
+            }
+        }
+        Ok(())
+    };
+    match check() {
+        Err(Failure::Unsafe(Refusal { cause, .. })) => Err(Refusal::new(
+            format!("Python could run another user's code: {cause}"),
+            format!(
+                "keep the script in a folder of your own, and run `chmod o-w` on both; to run \
+                 that of a colleague whom you trust, list their uid in {STORE_USERS}"
+            ),
+        )),
+        Ok(()) | Err(Failure::Io(_)) => Ok(()),
+    }
+}
+
+/// Only an administrator mounts a folder, as a user's project into a container that runs as root.
+fn owners_of_mounts(path: &Path) -> Vec<u32> {
+    let steps = Vec::from_iter(path.ancestors().filter_map(|it| it.symlink_metadata().ok()));
+    steps.windows(2).filter(|it| it[0].dev() != it[1].dev()).map(|it| it[0].uid()).collect()
+}
+
+fn is_read_only(path: &Path) -> bool {
+    statvfs(path).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::RDONLY))
 }
 
 /// Like [`check_path`], but the path must exist. Returns it without links.

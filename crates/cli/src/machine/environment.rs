@@ -90,8 +90,8 @@ impl Script {
             Ok(path) => _ = command.env("PYTHONPATH", path),
             // A full disk must not keep a host out that can do without it.
             Err(error) if self.hosts_per_group == 1 => eprintln!(
-                "warning: cannot write sitecustomize.py ({error}), so a process group that {} \
-                 makes before `import spareline` listens on every interface",
+                "warning: cannot write sitecustomize.py ({error}), so {} is refused if it makes a \
+                 process group before `import spareline`",
                 host.name
             ),
             Err(error) => return Err(error),
