@@ -47,7 +47,7 @@ impl Program {
             let cause = format!("there is no script at {}", script.display());
             return Err(Refusal::new(cause, "put the script after spareline's own options"));
         }
-        Ok(())
+        spareline_node::check_script(if self.module { ".".as_ref() } else { &script })
     }
 
     pub fn command(&self) -> Vec<OsString> {
@@ -100,13 +100,33 @@ impl Cluster {
 
     /// A client for the coordinators' admin API.
     pub fn client(&self) -> Result<Client, Refusal> {
+        self.client_for(Self::addressee)
+    }
+
+    /// The file is read only once, since it may be a pipe.
+    pub fn client_for(&self, run: fn(&Self, &ConfigFile) -> Addressee) -> Result<Client, Refusal> {
         let file = self.resolve()?;
-        let run = self.addressee(&file);
+        let run = run(self, &file);
         Ok(Client::new(file.coordinators.into_values().collect(), self.network()?).only_for(run))
     }
 
     /// The run that is meant by `file`, which is what [`Self::resolve`] gives.
     pub fn addressee(&self, file: &ConfigFile) -> Addressee {
+        let run = self.addressee_of_init(file);
+        let recorded =
+            || String::from_utf8(spareline_node::read_checked(&self.id_file()?).ok()?).ok();
+        Addressee { id: run.id.or_else(|| Some(recorded()?.lines().next()?.into())), ..run }
+    }
+
+    /// Where `spareline init` records the run that it has begun at the file's own coordinators.
+    pub fn id_file(&self) -> Option<PathBuf> {
+        let file =
+            self.config.as_ref().filter(|it| it.is_file() && self.coordinators.is_empty())?;
+        Some(file.canonicalize().ok()?.with_added_extension("id"))
+    }
+
+    /// Like [`Self::addressee`], but whichever run the file has begun before.
+    pub fn addressee_of_init(&self, file: &ConfigFile) -> Addressee {
         let mut run = Addressee::of(file);
         // The copy has the original's ID and addresses, until `spareline run` first starts it.
         if let Some(original) = self.config.as_deref().and_then(config::original_of) {

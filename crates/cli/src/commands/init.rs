@@ -1,7 +1,8 @@
-use std::time::Duration;
+use std::{fs, io, path::Path, time::Duration};
 
 use anyhow::Context;
 use spareline_coordinator::admin::{Error, Init, Initialized};
+use spareline_protocol::RunId;
 
 use crate::{exit::Exit, options::Cluster, runtime};
 
@@ -28,12 +29,30 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     let Args { timeout_s, skip_store_check, cluster } = args;
     let init = Init { timeout: Duration::from_secs(timeout_s), skip_store_check };
-    let outcome = runtime::block_on(async { explain(cluster.client()?.init(init).await) })?;
+    let outcome = runtime::block_on(async {
+        explain(cluster.client_for(Cluster::addressee_of_init)?.init(init).await)
+    })?;
+    let (Initialized::Now(run) | Initialized::Earlier(run)) = outcome;
+    if let Some(file) = cluster.id_file()
+        && (matches!(outcome, Initialized::Now(_)) || !file.exists())
+        && let Err(error) = record(&file, run)
+    {
+        eprintln!(
+            "warning: cannot write {}: {error}\n\n\
+             hint: begin the run's file with run_id = \"{run}\", so that it steers no later run",
+            file.display()
+        );
+    }
     match outcome {
         Initialized::Now(run) => eprintln!("run {run} has begun"),
         Initialized::Earlier(run) => eprintln!("run {run} had already begun; nothing was changed"),
     }
     Ok(Exit::Success)
+}
+
+fn record(file: &Path, run: RunId) -> io::Result<()> {
+    spareline_node::claim_file(file)?;
+    fs::write(file, format!("{run}\n"))
 }
 
 /// Puts the reason first, in place of "the coordinators refused".

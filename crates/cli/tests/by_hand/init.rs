@@ -81,6 +81,21 @@ fn several_inits_that_come_before_the_coordinators_begin_one_run() {
 }
 
 #[test]
+fn a_file_steers_only_the_run_that_it_has_begun_last() {
+    let mut cluster = Cluster::new();
+    fs::copy(cluster.path("run.toml"), cluster.path("first.toml")).unwrap();
+    cluster.start(&COORDINATORS);
+    cluster.run("init --config first.toml");
+    cluster.run("init");
+    wipe(&mut cluster, &COORDINATORS);
+    cluster.start(&COORDINATORS);
+    cluster.run("init");
+    cluster.until("it has begun", |status| status.current);
+    cluster.run("init --config first.toml");
+    assert!(cluster.refusal("hold --config first.toml").contains("this is meant for run"));
+}
+
+#[test]
 fn an_absent_store_is_not_taken_for_an_empty_one() {
     let mut cluster = with_store("mount-point/store");
     fs::create_dir(cluster.path("mount-point")).unwrap();
