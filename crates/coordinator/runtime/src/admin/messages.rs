@@ -60,7 +60,7 @@ impl Addressee {
             let cause = format!(
                 "this is meant for run {meant}, but the coordinators there have run {found}"
             );
-            refuse(cause, hint.to_owned())
+            refuse(cause, format!("{hint}; if this is that file, delete any FILE.id beside it"))
         };
         let unlike = |what, id| {
             let cause = format!(
