@@ -191,16 +191,16 @@ pub enum Outcome {
     /// The job succeeded.
     Done,
     /// The store has the whole object, and its bytes are wrong.
-    Damaged(String),
+    Damaged(#[serde(deserialize_with = "crate::received_text")] String),
     /// The store is there, but the object is absent or too short. It may still be on its way, as
     /// when the store is being copied back.
-    Missing(String),
+    Missing(#[serde(deserialize_with = "crate::received_text")] String),
     /// The store has another checkpoint of this step, which the log does not know.
     Occupied,
     /// The store is absent, did not answer, or refused. That says nothing about any checkpoint.
-    StoreFailed(String),
+    StoreFailed(#[serde(deserialize_with = "crate::received_text")] String),
     /// This host's disk or network failed.
-    Failed(String),
+    Failed(#[serde(deserialize_with = "crate::received_text")] String),
 }
 
 /// What a shard store has on disk. Each inventory replaces the previous one.
@@ -223,6 +223,7 @@ pub struct Inventory {
     /// The latest [`StorageTask::Jobs`], with the outcomes of those that have ended.
     pub jobs: Vec<(JobId, Option<Outcome>)>,
     /// Why writes to the disk fail at present, if they do.
+    #[serde(default, deserialize_with = "crate::received_option")]
     pub disk_trouble: Option<String>,
     /// The [`Manifest::log_id`]s that the store had when this host last looked. The coordinators
     /// read them too, but may not see the store that the hosts see.

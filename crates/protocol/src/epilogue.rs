@@ -20,6 +20,7 @@ pub enum EpilogueNews {
         /// The host's group.
         group: GroupId,
         /// The host and its fate, in words.
+        #[serde(deserialize_with = "crate::received_text")]
         why: String,
         /// Whether the script failed by itself, and was not killed or left alone by its group.
         has_raised: bool,
@@ -30,7 +31,7 @@ pub enum EpilogueNews {
         is_retry: bool,
     },
     /// The script has failed in its loop, or has left it, and that stands. This says how.
-    Raised(String),
+    Raised(#[serde(deserialize_with = "crate::received_text")] String),
 }
 
 /// The latest clean end of a run. It stays as it is when the run is resumed.

@@ -7,8 +7,10 @@ use serde::{Deserialize, Serialize};
 #[error("{cause}\n\nhint: {hint}")]
 pub struct Refusal {
     /// What is wrong.
+    #[serde(deserialize_with = "crate::received_text")]
     pub cause: String,
     /// What the user can do about it.
+    #[serde(deserialize_with = "crate::received_text")]
     pub hint: String,
     /// Code distinguishes refusals by this, and never by their text.
     pub kind: RefusalKind,

@@ -8,8 +8,10 @@ use crate::{GroupId, Step};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScriptError {
     /// The exception's class and the line that raised it. Errors with one origin count as the same.
+    #[serde(deserialize_with = "crate::received_text")]
     pub origin: String,
     /// The exception's class and the first line of its message.
+    #[serde(deserialize_with = "crate::received_text")]
     pub message: String,
     /// Whether its machine may be the cause. That holds for a `RuntimeError`, and for any exception
     /// of a host that has joined a running job, because that may have other packages or files.
@@ -17,10 +19,13 @@ pub struct ScriptError {
     /// What the script was doing.
     pub during: ScriptActivity,
     /// Where the block under `run.evaluating()` is that the main group has raised it in, if any.
+    #[serde(default, deserialize_with = "crate::received_option")]
     pub block: Option<String>,
     /// The name of the host.
+    #[serde(deserialize_with = "crate::received_name")]
     pub host: String,
     /// The name of its machine.
+    #[serde(deserialize_with = "crate::received_name")]
     pub machine: String,
 }
 

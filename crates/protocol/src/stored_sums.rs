@@ -160,7 +160,7 @@ pub enum SumReport {
     /// the vote or the inventory that follows it.
     Writing(SumFile),
     /// The host could not store its stripe of this step, for this reason.
-    NotWritten(Step, String),
+    NotWritten(Step, #[serde(deserialize_with = "crate::received_text")] String),
     /// All files on the host's disk. It is sent in each session and after each restore.
     Inventory {
         /// The latest restore that the host has heard of.

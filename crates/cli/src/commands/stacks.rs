@@ -53,5 +53,5 @@ async fn fetch(network: &Network, host: &HostStatus) -> anyhow::Result<String> {
     ensure!(connection.peer_name == host.name, "{} has its address now", connection.peer_name);
     let stacks: Option<String> = timeout(ANSWER_TIMEOUT, connection.reader.recv()).await??;
     let stacks = stacks.context("its trainer runs no Python, or is exiting")?;
-    Ok(stacks.replace(|it: char| it.is_control() && it != '\n', " "))
+    Ok(spareline_protocol::printable(&stacks))
 }

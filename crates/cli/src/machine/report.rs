@@ -22,7 +22,7 @@ pub enum Report {
     /// It has this rank, with which its successor is to start.
     Rank(u32),
     /// It is about to exit in order to start over, for this reason.
-    Restart(String),
+    Restart(#[serde(deserialize_with = "spareline_protocol::received_text")] String),
     Error(Exception),
     /// It has left the work that follows this step unfinished, and nobody else will do it.
     GaveUp {
@@ -38,7 +38,7 @@ pub enum Report {
     /// Its script takes long over one step, but calls modules or moves data.
     AtWork,
     /// A check has found something that the user must see, although the process goes on.
-    Warning(String),
+    Warning(#[serde(deserialize_with = "spareline_protocol::received_text")] String),
     /// It has left its loop with the final weights, as a host of this group.
     Finished(GroupId),
     /// It has handed over its slot or given it up on purpose, and the run goes on without it.
@@ -63,7 +63,9 @@ pub enum Report {
 #[derive(Clone, Default, Deserialize)]
 pub struct Exception {
     pub origin: String,
+    #[serde(deserialize_with = "spareline_protocol::received_text")]
     pub traceback: String,
+    #[serde(deserialize_with = "spareline_protocol::received_text")]
     pub message: String,
     may_be_machine: bool,
     /// `None` if the exception says nothing about the script, as when a peer has gone.
