@@ -3,6 +3,7 @@
 import ctypes
 import os
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -27,6 +28,9 @@ def train_step(batch: torch.Tensor) -> None:
     run.step(loss)
 
 
+# `faulthandler` shows only the newest 100 threads.
+for _ in range(110):
+    threading.Thread(target=threading.Event().wait, daemon=True).start()
 torch.manual_seed(0)
 model = torch.nn.Linear(32, 1)
 run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.01))
