@@ -65,9 +65,10 @@ def beyond_loopback(launcher: subprocess.Popen) -> list:
     return [it for it in found if not ipaddress.ip_address(it[1]).is_loopback]
 
 
-def trains_or_is_refused(lab: Lab, *words: object, **options) -> subprocess.Popen:
+def training(lab: Lab, *words: object, **options) -> subprocess.Popen:
     launcher = lab.start_run("run", "run", *words, **options)
     assert wait(lambda: re.search(r"^step [1-9]", lab.log("run"), re.M) or launcher.poll(), 90)
+    assert launcher.poll() is None, lab.log("run")
     return launcher
 
 
@@ -82,14 +83,15 @@ def test_a_launchers_hosts_listen_only_on_loopback_without_credentials(lab: Lab)
 
 def test_a_scripts_own_process_group_listens_only_on_loopback(lab: Lab):
     add_an_interface()
-    launcher = trains_or_is_refused(lab, ENDLESS, "own-group")
-    assert launcher.poll() or not beyond_loopback(launcher)
+    launcher = training(lab, ENDLESS, "own-group")
+    assert listeners(children(launcher.pid)) and not beyond_loopback(launcher)
 
 
 def test_run_does_not_ignore_credentials(lab: Lab):
     lab.cli("credentials", "keys").must()
-    launcher = trains_or_is_refused(lab, ENDLESS, env={"SPARELINE_CREDENTIALS": lab.dir / "keys"})
-    assert launcher.poll() or lab.cli("hold", "--config=run/run.toml", seconds=20).status != 0
+    training(lab, ENDLESS, env={"SPARELINE_CREDENTIALS": lab.dir / "keys"})
+    assert lab.cli("hold", "--config=run/run.toml", seconds=20).status == 2
+    lab.cli("hold", "--config=run/run.toml", "--credentials=keys").must()
 
 
 def test_an_endpoints_password_is_in_no_status_and_no_log(lab: Lab):
