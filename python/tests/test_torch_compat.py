@@ -22,6 +22,7 @@ _NOT_PYTORCHS = {"_getframe", "_replace", "_ZSt13set_terminatePFvvE", "_distribu
 _NOT_PYTORCHS |= {"_ex_iterable", "_BaseExamplesIterable", "_prepare_ex_iterable_for_iteration"}
 _NOT_PYTORCHS |= {"_model_part_", "_extra_state", "_current_frames", "_steps"}
 _NOT_PYTORCHS |= {"_signal", "_fields", "_make", "_asdict", "_handle", "_start_method", "_exit"}
+_NOT_PYTORCHS |= {"_get_default_tempdir"}
 
 
 def names_used(tree: ast.AST) -> Iterator[str]:
