@@ -104,7 +104,7 @@ test-older-torch:
 
 test-older-torch-short:
 	$(ON_OLDER_TORCH) test-python \
-		TESTS='$(addprefix python/tests/test_,torch_compat.py parallel.py loop.py)'
+		TESTS='$(addprefix python/tests/test_,torch_compat.py parallel.py loop.py tcp_store.py)'
 
 # Dead and slow ports on the gradients' network, each in a network namespace.
 test-ports: extension
