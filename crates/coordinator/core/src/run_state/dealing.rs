@@ -102,9 +102,11 @@ impl RunState {
 
     /// That of a committed step.
     pub(super) fn size_of(&self, step: Step) -> StepSize {
+        // Earlier versions kept the count only with the passes.
+        let of_passes = || self.logged_passes(step).map_or(0, |it| it.samples);
         StepSize {
             batches: self.steps.groups(step).map_or(0, GroupSet::len) as u32,
-            samples: self.logged_passes(step).map_or(0, |it| it.samples),
+            samples: self.steps.samples(step).unwrap_or_else(of_passes),
         }
     }
 

@@ -257,6 +257,7 @@ impl RunState {
             starts.any(|it| steps.rewinds().resumes_at(it).next() == step)
         };
         it.passes.extract_if(..steps.first_digested(), |&step, _| !begins_replay(step)).count();
+        self.steps.note_samples(samples);
     }
 
     /// Call this with the consequences of every entry.

@@ -38,6 +38,9 @@ pub struct StepLog {
     /// By group, how many of its batches had been made up after each step that has changed that.
     #[serde(default)]
     made_up_counts: BTreeMap<GroupId, Vec<(Step, u64)>>,
+    /// Like `spans`, for how many samples a step has had. A script's `on_step` may depend on that.
+    #[serde(default)]
+    samples: Vec<(Step, u64)>,
 }
 
 /// Who computed a step that has batches of absent groups, or made-up ones.
@@ -129,6 +132,18 @@ impl StepLog {
             .then(|| Turnout { contributors: contributors.clone(), parts: parts.clone(), made_up });
         if self.turnout(self.last) != turnout.as_ref() {
             self.turnouts.push((self.last, turnout));
+        }
+    }
+
+    /// How many samples a committed step has had, unless the log has no count.
+    pub(super) fn samples(&self, step: Step) -> Option<u64> {
+        Some(self.samples[..self.samples.partition_point(|it| it.0 <= step)].last()?.1)
+    }
+
+    /// Those of the last step.
+    pub(super) fn note_samples(&mut self, samples: u64) {
+        if self.samples(self.last) != Some(samples) {
+            self.samples.push((self.last, samples));
         }
     }
 

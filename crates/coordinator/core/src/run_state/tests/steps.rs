@@ -46,3 +46,17 @@ fn a_long_run_keeps_a_bounded_number_of_records_and_digests() {
     assert_eq!((since(10_000), since(0).len()), (vec![10_001, 10_002], 64));
     assert_eq!([1, 2].map(|step| run_state.steps().digests(Step(step)).is_some()), [false, true]);
 }
+
+#[test]
+fn a_long_run_knows_how_many_samples_each_step_has_had() {
+    let mut run_state = training();
+    for nth in 1..=10_010 {
+        let mut entry = commit(&run_state, nth);
+        let Entry::Commit { vote_result, .. } = &mut entry else { unreachable!() };
+        let pass = spareline_protocol::Summary { samples: nth.clamp(2, 4), ..Default::default() };
+        vote_result.passes = vec![(GroupId(0), pass)];
+        append(&mut run_state, entry);
+    }
+    assert!(run_state.logged_passes(Step(2)).is_none());
+    assert_eq!([2, 3, 5, 10_010].map(|it| run_state.size_of(Step(it)).samples), [2, 3, 4, 4]);
+}
