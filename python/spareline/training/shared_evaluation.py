@@ -8,6 +8,7 @@ several groups in turn are lost in one part.
 
 import inspect
 import logging
+import math
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
@@ -187,7 +188,7 @@ class SharedEvaluation:
         with self._evaluating(name, updates):
             weights = derive_seed(name, *self._gather(trainer.known.digest))
             this = _Id(log_step, weights, parts or trainer.slot.groups)
-            compute = cache(partial(self._compute, function, this.parts))
+            compute = cache(partial(self._compute_with_care, function, this.parts))
             outcome = self._work_for_leader(this, compute)
             # This group may be the only one that will ever log the step.
             if outcome.has_dropped_out and any(self._gather(trainer.is_main_group)):
@@ -220,6 +221,15 @@ class SharedEvaluation:
                     launcher.report("at_work")
             # The wait has an end, because the leader gives this group any part that is stuck.
             host.note_script_progress(0.0)
+
+    def _compute_with_care(self, function: EvaluateShare, parts: int, part: int) -> Figures:
+        """The leader has other groups confirm an odd result. The only group must do that itself."""
+        assert self._trainer.slot is not None
+        figures = self._compute(function, parts, part)
+        is_finite = all(math.isfinite(it) for row in figures.values() for it in row)
+        if is_finite or self._trainer.slot.groups > 1:
+            return figures
+        return self._compute(function, parts, part)
 
     def _compute(self, function: EvaluateShare, parts: int, part: int) -> Figures:
         """The sum over the group's ranks. Of those that have the same tokens, the lowest counts."""
