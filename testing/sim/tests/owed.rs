@@ -12,14 +12,18 @@ const WORK: Duration = Duration::from_secs(3);
 
 /// A run whose main group has just begun to evaluate step 10.
 fn evaluating(groups: u32, ranks: u32, change: impl Fn(&mut Script)) -> World {
+    evaluating_in(Shape::plain(groups, ranks), change)
+}
+
+fn evaluating_in(shape: Shape, change: impl Fn(&mut Script)) -> World {
     let mut script =
         Script { every: 10, follow_up_time: WORK, is_declared: true, has_barrier: false };
     change(&mut script);
     let shape = Shape {
         script: Some(script),
-        has_collectives: ranks > 1,
+        has_collectives: shape.spec.hosts_per_group > 1,
         own_exchange: true,
-        ..Shape::plain(groups, ranks)
+        ..shape
     };
     let mut world = at_step(shape, 0, 10);
     until_begun(&mut world, 1);
@@ -52,6 +56,10 @@ fn commit_within(world: &mut World, seconds: u64) -> (Vec<u32>, bool) {
 fn settlements(world: &mut World) -> Vec<Settlement> {
     let how = |it| if let Change::Debt { how, .. } = it { Some(how) } else { None };
     world.take_changes().into_iter().filter_map(how).collect()
+}
+
+fn has_lost_step_10(world: &World) -> bool {
+    world.run_state().and_then(|it| it.lost_work()).is_some_and(|it| it.contains("step 10,"))
 }
 
 #[test]
@@ -95,6 +103,7 @@ fn a_second_loss_is_made_up_for_and_a_third_is_not() {
         let (begun, is_finished) = commit_within(&mut world, 10);
         assert_eq!((begun.len(), is_finished), (3, losses == 2));
         assert_eq!(settlements(&mut world).contains(&Settlement::GivenUp), losses == 3);
+        assert_eq!(has_lost_step_10(&world), losses == 3);
     }
 }
 
@@ -127,22 +136,41 @@ fn owners_that_hang_cost_under_30_seconds() {
 }
 
 #[test]
-fn an_owner_that_is_late_in_undeclared_code_keeps_its_step() {
-    let mut world = evaluating(3, 1, |it| it.is_declared = false);
-    let node = holder(&world, "g0r0");
-    world.inflict(Fault::Hang { node, is_deaf: false }, WORK * 3);
-    assert_eq!(commit_within(&mut world, 4), (vec![0], false));
-    assert_eq!(settlements(&mut world), [Settlement::LeftToOwner]);
+fn the_next_group_repeats_the_work_of_an_owner_that_hangs_in_undeclared_code() {
+    for groups in [2, 3] {
+        let mut world = evaluating(groups, 1, |it| it.is_declared = false);
+        world.inflict(Fault::Hang { node: holder(&world, "g0r0"), is_deaf: false }, FOR_GOOD);
+        assert_eq!(commit_within(&mut world, 7 + WORK.as_secs()), (vec![0, 1], true));
+    }
 }
 
 #[test]
-fn a_silent_owner_does_not_cost_the_last_group_unless_the_script_asks() {
-    for is_trainer in [false, true] {
-        let mut world = evaluating(2, 2, |it| it.has_barrier = is_trainer);
+fn a_silent_owner_does_not_cost_the_last_group_unless_the_script_asks_or_there_is_a_spare() {
+    for (is_trainer, spares) in [(false, 0), (true, 0), (false, 2)] {
+        let shape = Shape { spares_per_domain: spares, ..Shape::plain(2, 2) };
+        let mut world = evaluating_in(shape, |it| it.has_barrier = is_trainer);
         let node = holder(&world, "g0r0");
         world.inflict(Fault::Hang { node, is_deaf: false }, FOR_GOOD);
-        let begun = if is_trainer { vec![0, 1] } else { vec![0] };
-        assert_eq!(commit_within(&mut world, 29), (begun, is_trainer));
+        let is_repeated = is_trainer || spares > 0;
+        let begun = if is_repeated { vec![0, 1] } else { vec![0] };
+        assert_eq!(commit_within(&mut world, 29), (begun, is_repeated));
+    }
+}
+
+#[test]
+fn work_that_is_left_to_its_owner_is_named_if_that_never_finishes() {
+    for wakes in [false, true] {
+        let mut world = evaluating_in(Shape { spares_per_domain: 0, ..Shape::plain(2, 1) }, |_| {});
+        let (node, minute) = (holder(&world, "g0r0"), Duration::from_secs(60));
+        world.inflict(Fault::Hang { node, is_deaf: false }, minute);
+        assert_eq!(commit_within(&mut world, 29), (vec![0], false));
+        assert!(!has_lost_step_10(&world));
+        if !wakes {
+            crash(&mut world, node);
+        }
+        assert_eq!(world.run_for(minute), Ok(()));
+        assert_eq!((world.follow_ups(Step(10)).1, has_lost_step_10(&world)), (wakes, !wakes));
+        assert_eq!(world.run_state().unwrap().unfinished().is_empty(), wakes);
     }
 }
 

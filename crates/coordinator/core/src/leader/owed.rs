@@ -4,25 +4,45 @@
 //! step without a fault needs no entry here. The journal's `what-follows-a-step-is-owed.md` has the
 //! reasons.
 
-use spareline_protocol::{FollowUp, GroupId, HostId, HostPhase};
+use std::time::Duration;
+
+use spareline_protocol::{FollowUp, GroupId, HostId, HostPhase, Incarnation, Step};
 
 use super::View;
-use crate::run_state::{Cause, Debt, Entry, Evidence, Settlement};
+use crate::run_state::{Cause, Debt, Entry, Evidence, Role, Settlement, Unfinished};
 
 /// The work itself may be what ends its processes, and must not take every group in turn.
 const HANDOVERS_MAX: u32 = 2;
+/// A host needs this long to see that undeclared code is at work, and to say so.
+const SIGN_OF_WORK_WAIT: Duration = Duration::from_millis(2500);
 
 /// The entry that settles the debt, if one is due. It must be tried before the next commit.
 pub(super) fn decide(view: View) -> Option<Entry> {
+    let earlier = view.run_state.unfinished().iter().find_map(|it| settle_unfinished(view, it));
+    earlier.or_else(|| settle_latest(view))
+}
+
+fn settle_unfinished(view: View, work: &Unfinished) -> Option<Entry> {
+    // A process that trains again has left that work.
+    let may_be_at_it = |host| view.is_alive(host) && !view.participates(host);
+    let how = if work.owners.iter().any(|it| has_finished(view, it, work.step)) {
+        Settlement::Finished
+    } else if work.is_lost || work.owners.iter().any(|it| is_every(view, it, may_be_at_it)) {
+        return None;
+    } else {
+        Settlement::GivenUp
+    };
+    Some(Entry::Debt { step: work.step, how })
+}
+
+fn settle_latest(view: View) -> Option<Entry> {
     let debt = view.run_state.debt()?;
     let is_awaited = || view.run_state.participants().iter().any(|it| is_waiting(view, it));
     // The next job, or the next leader, could not ask the owner.
     if !(debt.is_lost || view.is_paused() || is_awaited()) {
         return None;
     }
-    let has_finished =
-        |host| view.session(host).report.follow_up.is_some_and(|it| it.finished == debt.step);
-    let how = if is_every_process(view, debt, has_finished) {
+    let how = if debt.owners().any(|it| has_finished(view, it, debt.step)) {
         Settlement::Finished
     } else if debt.is_lost {
         after_loss(view, debt)?
@@ -46,6 +66,16 @@ pub(super) fn awaits_owner(view: View, host: HostId) -> bool {
 pub(super) fn is_repeating(view: View, host: HostId) -> bool {
     let is_heir = |it: &Debt| it.handovers > 0 && Some(it.owner) == view.group(host);
     view.run_state.debt().is_some_and(is_heir)
+}
+
+/// How long an owner that has not finished gets at least, since a hang and a slow save look alike.
+pub(super) fn time_to_show_work(view: View, host: HostId) -> Duration {
+    let owes = |debt: &Debt| {
+        Some(debt.owner) == view.group(host)
+            && debt.processes.len() == 1
+            && view.session(host).report.follow_up.is_some_and(|it| it.finished != debt.step)
+    };
+    SIGN_OF_WORK_WAIT * view.run_state.debt().is_some_and(owes).into()
 }
 
 /// Whether another group does this host's work: the latest step's, or its part of an evaluation.
@@ -86,20 +116,35 @@ fn is_left_to_owner(view: View, debt: &Debt, next: FollowUp) -> bool {
     let assignments = view.run_state.assignments();
     let hosts = debt.processes.iter().filter_map(|&it| assignments.by_incarnation(it));
     let late = hosts.map(|it| assignments.host(it)).find(|it| it.blamed == Some(Cause::Late));
-    let Some(late) = late.filter(|_| is_every_process(view, debt, |it| view.is_alive(it))) else {
+    let Some(late) = late.filter(|_| is_every(view, &debt.processes, |it| view.is_alive(it)))
+    else {
         return false;
     };
-    if !is_every_process(view, debt, |it| !is_evaluating(view, it)) {
+    if !is_every(view, &debt.processes, |it| !is_evaluating(view, it)) {
         return false;
     }
     // Undeclared code is late at once. But an eviction aborts its collectives, if it has any.
-    let is_undeclared = debt.processes.len() == 1
-        && matches!(late.evidence, Evidence::Overdue { phase: HostPhase::Compute, .. });
-    let needs_next_owner = view.run_state.participants().len() <= view.quorum();
-    debt.handovers > 0 || !next.takes_from_late_owner && (is_undeclared || needs_next_owner)
+    let is_undeclared =
+        !matches!(late.evidence, Evidence::Overdue { phase: HostPhase::UserCode, .. });
+    if is_undeclared && debt.handovers == 0 {
+        let is_at_work = |host| view.session(host).report.activity.is_at_work;
+        return debt.processes.len() == 1
+            && !next.takes_from_late_owner
+            && is_every(view, &debt.processes, is_at_work);
+    }
+    // A spare takes the late owner's slot, and the run can then do without the next one too.
+    let has_spare =
+        || assignments.hosts().any(|(host, it)| it.role == Role::Spare && view.is_alive(host));
+    let needs_next_owner = view.run_state.participants().len() <= view.quorum() && !has_spare();
+    debt.handovers > 0 || !next.takes_from_late_owner && needs_next_owner
 }
 
-fn is_every_process(view: View, debt: &Debt, test: impl Fn(HostId) -> bool) -> bool {
+fn has_finished(view: View, owner: &[Incarnation], step: Step) -> bool {
+    let follow_up = |host| view.session(host).report.follow_up;
+    is_every(view, owner, |host| follow_up(host).is_some_and(|it| it.finished == step))
+}
+
+fn is_every(view: View, processes: &[Incarnation], test: impl Fn(HostId) -> bool) -> bool {
     let assignments = view.run_state.assignments();
-    debt.processes.iter().all(|&it| assignments.by_incarnation(it).is_some_and(&test))
+    processes.iter().all(|&it| assignments.by_incarnation(it).is_some_and(&test))
 }

@@ -13,12 +13,35 @@ pub struct Debt {
     pub owner: GroupId,
     /// The processes of that group, which may have lost their slots since.
     pub processes: Vec<Incarnation>,
+    /// Those of each earlier owner. One that was only late may yet finish.
+    #[serde(default)]
+    pub earlier: Vec<Vec<Incarnation>>,
     /// Whether a step can commit without waiting for these processes.
     pub is_lost: bool,
     /// See [`spareline_protocol::Owed::handovers`].
     pub handovers: u32,
     /// The run's restore and the group's version when it became the owner.
     pub(super) since: (RestoreId, u64),
+}
+
+impl Debt {
+    /// The processes of each group that has owned it.
+    pub fn owners(&self) -> impl Iterator<Item = &Vec<Incarnation>> {
+        self.earlier.iter().chain([&self.processes])
+    }
+}
+
+/// A debt that the run has gone on without. No other group has those weights any more.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unfinished {
+    /// The step.
+    pub step: Step,
+    /// The processes of each group that has owned it.
+    pub owners: Vec<Vec<Incarnation>>,
+    /// Whether none of them seems able to finish it.
+    pub is_lost: bool,
+    /// Whether the exit status of a job has accounted for it.
+    pub(super) is_judged: bool,
 }
 
 /// What becomes of a debt.
@@ -28,7 +51,8 @@ pub enum Settlement {
     Finished,
     /// The owner is alive and only late. It finishes by itself, and the run goes on.
     LeftToOwner,
-    /// So many owners were lost that the work itself is the likely cause.
+    /// So many owners were lost that the work itself is the likely cause, or the one that it was left
+    /// to is lost. The job that finishes the run fails.
     GivenUp,
     /// This participant is the next owner.
     HandedOver(GroupId),

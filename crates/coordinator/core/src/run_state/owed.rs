@@ -2,7 +2,10 @@
 
 use spareline_protocol::{GroupId, GroupSet, Owed, Step};
 
-use super::{Change, Debt, Membership, RunState, Settlement};
+use super::{Change, Debt, Membership, RunState, Settlement, Unfinished};
+
+/// One lost step is enough to fail the job, so further ones need not all be named.
+const LOST_MAX: usize = 16;
 
 impl RunState {
     /// The debt for the step whose weights the hosts have, if there is one.
@@ -10,7 +13,35 @@ impl RunState {
         self.debt.as_ref().filter(|it| it.step == self.position && it.step == self.committed())
     }
 
-    /// The same, as hosts are told it.
+    /// The debts that the run has gone on without, oldest first.
+    pub fn unfinished(&self) -> &[Unfinished] {
+        &self.unfinished
+    }
+
+    /// Names the steps whose work is lost, as the script counts them.
+    pub fn lost_work(&self) -> Option<String> {
+        let lost = self.unfinished.iter().filter(|it| it.is_lost);
+        let steps = Vec::from_iter(lost.map(|it| self.updates_after(it.step).to_string()));
+        (!steps.is_empty()).then(|| {
+            format!(
+                "no group has finished the script's work after step {}, such as an evaluation or \
+                 an export",
+                steps.join(", ")
+            )
+        })
+    }
+
+    /// The hosts that may yet finish such a debt, by name, each with its step as the script counts it.
+    pub fn late_owners(&self) -> impl Iterator<Item = (String, u64)> {
+        self.unfinished.iter().filter(|it| !it.is_lost).flat_map(|it| {
+            let processes = it.owners.iter().flatten();
+            let hosts = processes.filter_map(|&it| self.assignments.by_incarnation(it));
+            hosts
+                .map(|host| (self.assignments.host(host).name.clone(), self.updates_after(it.step)))
+        })
+    }
+
+    /// The latest debt, as hosts are told it.
     pub(super) fn owed(&self) -> Option<Owed> {
         self.debt().map(|&Debt { owner, is_lost, handovers, .. }| Owed {
             owner: (!is_lost).then_some(owner),
@@ -32,6 +63,7 @@ impl RunState {
             step,
             owner,
             processes: members.map(|&it| self.assignments.host(it).peer.incarnation).collect(),
+            earlier: Vec::new(),
             is_lost: false,
             handovers: 0,
             since: (self.restore, self.assignments.group_version(owner)),
@@ -40,22 +72,52 @@ impl RunState {
 
     /// Follows every entry. A pause loses no owner, since no step commits in it.
     pub(super) fn note_lost_owner(&mut self) {
+        self.forget_unfinished();
         let Some(debt) = self.debt.as_mut().filter(|it| !it.is_lost) else { return };
         debt.is_lost = debt.owner.0 >= self.spec.groups
             || !self.participants.is_empty() && !self.participants.contains(debt.owner)
             || debt.since != (self.restore, self.assignments.group_version(debt.owner));
     }
 
+    /// The launchers of a job see to its late owners when it ends. A loss stands until the run finishes.
+    fn forget_unfinished(&mut self) {
+        let (has_ended, is_finished) = (self.ending.is_some(), self.is_finished());
+        let (rewinds, mut lost) = (self.steps.rewinds(), 0);
+        self.unfinished.retain_mut(|it| {
+            it.is_judged |= has_ended && (is_finished || !it.is_lost);
+            lost += usize::from(it.is_lost);
+            (has_ended || !it.is_judged)
+                && (lost <= LOST_MAX || !it.is_lost)
+                && !rewinds.is_abandoned(it.step)
+        });
+    }
+
+    fn settle_unfinished(&mut self, step: Step, how: Settlement) {
+        self.unfinished.retain_mut(|it| {
+            it.is_lost |= (it.step, how) == (step, Settlement::GivenUp);
+            (it.step, how) != (step, Settlement::Finished)
+        });
+    }
+
     pub(super) fn settle_debt(&mut self, step: Step, how: Settlement, out: &mut Vec<Change>) {
-        let Some(debt) = self.debt().filter(|it| it.step == step) else { return };
+        let Some(debt) = self.debt().filter(|it| it.step == step) else {
+            return self.settle_unfinished(step, how);
+        };
+        let owners = debt.owners().cloned().collect();
         match how {
             Settlement::HandedOver(to) => {
                 if !debt.is_lost || !self.participants.contains(to) {
                     return;
                 }
-                self.debt = Some(Debt { handovers: debt.handovers + 1, ..self.new_debt(step, to) });
+                let handovers = debt.handovers + 1;
+                self.debt = Some(Debt { handovers, earlier: owners, ..self.new_debt(step, to) });
             }
-            _ => self.debt = None,
+            Settlement::Finished => self.debt = None,
+            Settlement::LeftToOwner | Settlement::GivenUp => {
+                let is_lost = how == Settlement::GivenUp;
+                self.unfinished.push(Unfinished { step, owners, is_lost, is_judged: false });
+                self.debt = None;
+            }
         }
         out.push(Change::Debt { step, how });
         // A new owner may have voted already.

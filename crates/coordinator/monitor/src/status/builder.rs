@@ -102,6 +102,7 @@ impl StatusBuilder<'_> {
             status.checkpoints.is_store_unchecked =
                 leader.is_some_and(|it| it.checkpoint_manager().is_store_unchecked());
             status.script_error = leader.and_then(|it| it.recurring_script_error(run_state));
+            status.late_owners = run_state.late_owners().collect();
             if let Some((leader, (_, now))) = leader.zip(self.coordinator.ok()) {
                 status.end = leader.run_end(now, run_state);
                 status.stopping =

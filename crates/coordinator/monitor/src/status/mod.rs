@@ -73,6 +73,9 @@ pub struct Status {
     pub step_retry_s: f64,
     /// An exception that the script keeps raising between steps, as in an evaluation.
     pub script_error: Option<String>,
+    /// The hosts that were left behind in the script's work after a step, each with that step.
+    #[serde(default)]
+    pub late_owners: Vec<(String, u64)>,
     /// The name of the leader, if this coordinator knows one.
     pub leader: Option<String>,
     /// This coordinator's Raft term.

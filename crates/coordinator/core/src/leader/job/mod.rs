@@ -126,10 +126,12 @@ impl Job {
     }
 
     pub fn recurring_script_error(&self, run_state: &RunState) -> Option<String> {
-        self.script_errors.recurring(run_state)
+        let lost = || run_state.lost_work().filter(|_| run_state.is_finished());
+        self.script_errors.recurring(run_state).or_else(lost)
     }
 
     pub fn warning(&self, run_state: &RunState) -> Option<String> {
-        self.machine_errors.warning(run_state)
+        let lost = || run_state.lost_work().filter(|_| !run_state.is_finished());
+        self.machine_errors.warning(run_state).or_else(lost)
     }
 }

@@ -97,6 +97,7 @@ impl Limit {
                 let update = activity.times.get(HostPhase::Update).unwrap_or_default();
                 let margin = margin.saturating_sub(update).max(margin.min(timeouts.late_max / 4));
                 let long = view.time_for_long_batch(host).unwrap_or_default();
+                let long = long.max(owed::time_to_show_work(view, host));
                 Self { time: long.max(base + margin.max(timeouts.late_min)), peers_took: pass }
             }
             HostPhase::Idle | HostPhase::Resync | HostPhase::Reduce => Self::fixed(step + margin),
