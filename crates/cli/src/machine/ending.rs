@@ -176,6 +176,15 @@ impl Ending {
                 }
             }
         }
+        for host in hosts.iter_mut() {
+            if let Some(step) = host.life.lost_work.take() {
+                self.crash.get_or_insert(format!(
+                    "{} has not finished the script's work after step {step}, such as an evaluation \
+                     or an export",
+                    host.name()
+                ));
+            }
+        }
         // It has lost nothing if it left after the step with which the run has ended anyway.
         if let Some(host) =
             self.deserter.take_if(|_| self.met.is_some() || status.is_finished && end.is_redone)
@@ -303,6 +312,9 @@ fn end_if_useless(host: &mut Node, status: &Status, since_end: Duration) {
             "warning: {name} is killed in run.evaluating(), where it has long been silent; that \
              evaluation or save is lost. If it only waits, declare that: run.evaluating(seconds=...)"
         );
+    }
+    if is_straggler && !host.life.is_dismissed {
+        host.life.lost_work = status.late_owners.iter().find(|it| it.0 == name).map(|it| it.1);
     }
     // The leader may only have missed this launcher's news, which is now on its way.
     host.life.doomed_ticks = if has_failed { host.life.doomed_ticks + 1 } else { 0 };

@@ -60,6 +60,8 @@ pub(super) struct Life {
     pub asks_for_restart: bool,
     /// The exception that has ended it.
     pub last_error: Option<Exception>,
+    /// A step whose work this process could not finish, and no other will.
+    pub lost_work: Option<u64>,
     /// See [`Report::GaveUp`].
     pub gave_up: Option<(Step, Option<String>)>,
     /// The group in which it has left its loop with the final weights.
@@ -243,10 +245,16 @@ impl Node {
                 Report::Finished(group) => {
                     (self.life.finished_in, self.life.is_signalled) = (Some(group), false);
                 }
+                Report::LostWork(step) => self.life.lost_work = Some(step),
                 Report::GaveUp { step, block } => self.life.gave_up = Some((step, block)),
                 Report::Dismissed => self.life.is_dismissed = true,
                 Report::Wrapped(pid) => self.life.script = Pid::from_raw(pid.max(0)),
-                Report::Evaluating(is_in_block) => self.life.is_evaluating = is_in_block,
+                Report::Evaluating(is_in_block) => {
+                    // The code after the block needs time too.
+                    self.life.at_work_at =
+                        (!is_in_block).then(Instant::now).or(self.life.at_work_at);
+                    self.life.is_evaluating = is_in_block;
+                }
                 Report::Seeking(group) => self.life.seeking = group,
                 Report::AtWork => self.life.at_work_at = Some(Instant::now()),
                 Report::Left => self.life.has_left = true,

@@ -29,6 +29,8 @@ pub enum Report {
         step: Step,
         block: Option<String>,
     },
+    /// It goes on, but could not repeat the work that follows this many updates.
+    LostWork(u64),
     /// As the main process, it has got through this block under `run.evaluating()`.
     Evaluated(String),
     /// Whether it is in such a block, which is taking a while.
