@@ -124,9 +124,10 @@ class Buffers:
                     setattr(*place, tensor)
                 if local(tensor).data_ptr() != memory.data_ptr():
                     local_piece(tensor).data = memory
-            self._write(before)
+            # A graph may have saved a buffer, and autograd would refuse it after a counted write.
+            self._write(before, is_counted=False)
 
-    def _write(self, values: Sequence[Tensor]) -> None:
+    def _write(self, values: Sequence[Tensor], *, is_counted: bool = True) -> None:
         live = self._live()
         self._note_assignments()
         written: dict[int, tuple[Tensor, Tensor]] = {}
@@ -137,7 +138,7 @@ class Buffers:
                 if tensor.requires_grad or not have_same_bytes(now, value):
                     self._bind_copy(name, value)
             elif id(tensor) not in written:
-                written[id(tensor)] = now, value
+                written[id(tensor)] = now if is_counted else now.data, value
             elif not have_same_bytes(written[id(tensor)][1], value):
                 # Two buffers began as one tensor, and another host has assigned to one of them.
                 self.assigned[name] = now.stride()
