@@ -191,9 +191,10 @@ class LoopChecks:
                     "list",
                 )
 
-    def trying_update(self) -> AbstractContextManager[None]:
+    def trying_update(self, undo: ExitStack) -> AbstractContextManager[None]:
         """For the warm-up's update. What that changes is no set-up, because it is undone."""
-        return nullcontext() if self._first_pass is None else self._first_pass.trying_update()
+        first = self._first_pass
+        return nullcontext() if first is None else first.trying_update(self._saved, undo)
 
     def check_no_lazy_init(self, buffers: Sequence[Place], attributes: Mapping[str, Value]) -> None:
         """Refuses a module that fills a buffer in its first pass, and notes that in an attribute.

@@ -7,12 +7,13 @@ that pass has a warm-up batch, which is not the one from which plain PyTorch wou
 import ast
 import re
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from inspect import CO_VARARGS
 from itertools import repeat
 from types import CodeType
 
 from spareline.checks.flows import results_of
+from spareline.checks.library_objects import plan_undoing
 from spareline.checks.scopes import Scope, Scopes, contents, is_self
 from spareline.checks.variables import MISSING, Search, Variable, is_same
 from spareline.heuristics import unless_unreadable
@@ -58,7 +59,8 @@ class FirstPass:
         self.cached_by_update: set[CodeType] = set()
 
     @contextmanager
-    def trying_update(self) -> Iterator[None]:
+    def trying_update(self, saved: Iterable[object], undo: ExitStack) -> Iterator[None]:
+        plan_undoing(self._search, set(map(id, saved)), undo)
         before, caches = self._read(), self._search.caches
         cached = {code: results() for code, results in caches.items()}
         yield

@@ -22,6 +22,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from spareline import heuristics, torch_compat
 from spareline.checks.first_batch import FirstPass
 from spareline.checks.flows import Flows, results_of
+from spareline.checks.kept_zeros import in_branches_with_backward
 from spareline.checks.order import Order, assigned_in_time
 from spareline.checks.saved_values import SavedValues, names_in_methods, within
 from spareline.checks.scopes import Scopes
@@ -232,13 +233,17 @@ class UnsavedVariables:
         """Whether a named value decides about a switch that follows a call of the model."""
         return not heuristics.host_locals.isdisjoint(self._order.before_late_switches)
 
-    def calls(self, method: str) -> Iterator[tuple[ast.Call, list[object]]]:
-        """The script's calls of a method, each with the objects that it may be called on."""
+    def calls(self, method: str) -> Iterator[tuple[ast.Call, list[object], bool]]:
+        """The script's calls of a method, each with the objects that it may be called on.
+
+        The flag says that it is in a branch which has a backward pass of its own.
+        """
         for scope in self._scopes.all:
+            in_turns = set(in_branches_with_backward(scope.nodes()))
             for node in scope.nodes():
                 match node:
                     case ast.Call(ast.Attribute(owner, name)) if name == method:
-                        yield node, self._scopes.values_of(owner, scope)
+                        yield node, self._scopes.values_of(owner, scope), node in in_turns
 
     def reads_mode(self, module: object) -> bool:
         """Whether a pass may depend on this module's `training`."""
@@ -336,8 +341,10 @@ class UnsavedVariables:
             return is_saved or now is None  # The tensor may be gone.
         if self._is_attribute(variable) and self._name(variable) in updated:
             return True
+        holder = self._search.found.get(variable.owner or 0)
+        if isinstance(holder, Optimizer) and variable.key in ("state", "param_groups"):
+            return True  # `load_state_dict` assigns these, and their contents are saved.
         if not self._is_attribute(variable):
-            holder = self._search.found.get(variable.owner or 0)
             is_saved = self._state.attributes.has_saved(holder, variable.key)
             return is_saved or _is_time(now) or _is_copy(before, now)
         saved, name = self._state.attributes.state_dict(), self._name(variable)

@@ -1,7 +1,7 @@
 """The checks of a host's warm-up, in the order in which that reaches them."""
 
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, ExitStack
 from dataclasses import replace
 from typing import TYPE_CHECKING
 
@@ -59,8 +59,9 @@ class WarmupChecks:
         now = self._state.attributes.read()
         self._changed_attributes = differences(self._attributes_before, now)
 
-    def trying_update(self) -> AbstractContextManager[None]:
-        return self._body.trying_update()
+    def trying_update(self, undo: ExitStack) -> AbstractContextManager[None]:
+        """`undo` then takes back what the update has left outside the state."""
+        return self._body.trying_update(undo)
 
     def after_undoing(self, changed_buffers: Sequence[Place]) -> None:
         """The first pass had changed these."""

@@ -5,7 +5,7 @@ Compiling and autotuning happen now, while no other group waits for this one.
 
 import logging
 from collections.abc import Generator, Mapping
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
 from typing import Any
 
 import torch
@@ -200,12 +200,13 @@ class WarmUp:
         watching = nullcontext() if sharding is None else sharding.trying_optimizers()
         with watching, gradients.averaged(total) as average:
             state.buffers.commit(average.carried)
-            with self._checks.trying_update():
+            with self._checks.trying_update(undo := ExitStack()):
                 trainer.update.try_optimizers()
         state.copy_out_of(set(gradients.storages()))
         self.optimizer_state = describe_state(trainer.setup.optimizers)
         trainer.seed.optimizer_keys = state_keys(trainer.setup.optimizers)
         state.refresh()
+        undo.close()
         trainer.seed.restore()
 
     def _adopt(self, findings: Any) -> None:
