@@ -78,6 +78,7 @@ class Adapter:
                 the main group has finished what follows that step, as at the end of an epoch.
         """
         self._loop.follow_up.waits_after, self._loop.follow_up.covers_last_step = waits_after, False
+        self._loop.trainer.update.clears_gradients = True
 
     def share_evaluation(self, name: str, function: EvaluateShare) -> dict[str, Any] | None:
         """`run.evaluate` for a trainer that decides by itself when to evaluate the latest step.

@@ -33,12 +33,18 @@ class ExtraBatches:
         self._trainer, self._position, self._link, self._feed = trainer, position, link, feed
         #: For the latest two steps in the log, a batch on which this host's pass has succeeded.
         self._sound: dict[int, BatchId] = {}
+        #: For the same steps, a stream's own copy of that batch, since a seek could take minutes.
+        self._read: dict[int, Any] = {}
         #: For a pass on a guessed batch: its step in the log, and how many have failed before it.
         self._guess: tuple[int, int] | None = None
 
     def note_sound(self, log_step: int, batch_id: BatchId) -> None:
         before = self._sound.get(log_step - 1)
         self._sound = {log_step: batch_id} | ({log_step - 1: before} if before else {})
+        self._read = {step: it for step, it in self._read.items() if step in self._sound}
+        if (stream := self._feed.stream) is not None:
+            with suppress(LookupError):  # It was borrowed for a check.
+                self._read[log_step] = stream.latest(batch_id.group, batch_id.batch)
 
     def end_pass(self) -> None:
         """The body has called `run.step`."""
@@ -54,7 +60,10 @@ class ExtraBatches:
                 loaded = self._load(feed.source.place(found))
         this = loaded or feed.warmup_pass()
         if feed.stream is not None:
-            # A seek could take minutes, and only the number of its micro-batches has a schedule.
+            for near in log_step, log_step + 1:
+                if all(self._gather(near in self._read)):
+                    this = this._replace(batch=copy_of(self._read[near]))
+                    break
             number = step - 1 - self._trainer.state.resume_points.first_batch(0)
             if count := feed.stream.count_microbatches(replace(this.batch_id, batch=number)):
                 batch = [copy_of(this.batch[it % len(this.batch)]) for it in range(count)]

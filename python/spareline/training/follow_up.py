@@ -7,19 +7,26 @@ If the owner is lost before, no further step commits until another group has had
 import logging
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
+from typing import cast
 
 import torch
 
 from spareline import launcher
 from spareline._native import Host, Task, has_caught_sigterm
 from spareline.errors import GroupBroken
-from spareline.state.initial import InitialState
+from spareline.training.repeated_hook import Kept, RepeatedHook, Yes
 from spareline.training.trainer import Trainer
 
 #: A new main process may have to open its loggers, perhaps only at its first logging interval. So
 #: in this many steps, the other groups wait this long for it without a `run.evaluating()`.
 _GRACE_STEPS, _GRACE_S = 100, 10.0
+
+_NOT_REPEATED = (
+    "the main group was lost in on_step of step {step}, and a second call did not get to "
+    "run.is_main, so that work is missing and the job will fail at its end\n"
+    "hint: let the Commit, or numbers in Run(state=...), decide when to evaluate or save"
+)
 
 _log = logging.getLogger(__name__)
 
@@ -46,7 +53,7 @@ class FollowUp:
         #: The latest step whose `on_step` this process has run in the main group.
         self._hooked = 0
         #: Set in a repeat of `on_step`.
-        self._kept: _Kept | None = None
+        self._repeat: RepeatedHook | None = None
         #: How many more steps have a grace, and when that of the present one ends.
         self._graces_left = _GRACE_STEPS
         self._grace_ends_at: float | None = None
@@ -54,6 +61,7 @@ class FollowUp:
     def connect(self, host: Host) -> None:
         self._host = host
         takes_from_late_owner = self.on_takeover is not None
+        self._trainer.update.hook.may_be_repeated = not takes_from_late_owner
         host.report_script(takes_from_late_owner)
 
     def defers(self, task: Task.Compute) -> bool:
@@ -70,13 +78,19 @@ class FollowUp:
 
     def is_main_group(self) -> bool:
         """The script asks this, so such work may follow."""
-        self._trainer.was_asked_for_main = True
-        if self._kept is not None:
-            self._kept.restore()
+        self._trainer.update.hook.note_question()
+        self._ask_in_repeat()
         if self._begun is not None and self._graces_left and self._host is not None:
             self._grace_ends_at = self._grace_ends_at or time.monotonic() + _GRACE_S
             self._host.excuse_script(self._grace_ends_at - time.monotonic())
-        return self._trainer.is_main_group
+        if self._repeat is None or not self._trainer.is_main_group:
+            return self._trainer.is_main_group
+        (yes := Yes(1)).ask = self._ask_in_repeat
+        return cast(bool, yes)
+
+    def _ask_in_repeat(self) -> None:
+        if self._repeat is not None:
+            self._repeat.on_question()
 
     def begin(self, step: int) -> None:
         self._begun, self.is_costly, self._failed_block = step, False, None
@@ -126,27 +140,32 @@ class FollowUp:
         return has_asked and self._trainer.setup.on_step is not None and self._hooked != step
 
     def repeat_hook(self, step: int, updates: int) -> None:
-        """Calls `on_step` again. Code that asks who is the main one sees the state of that step."""
+        """Calls `on_step` again."""
         trainer = self._trainer
         assert trainer.setup.on_step is not None
-        with closing(_Kept(trainer)) as kept, trainer.updating():
-            self._kept = kept
+        with closing(Kept(trainer)) as kept, trainer.updating():
+            repeat = RepeatedHook(trainer, kept, trainer.figures_of(step).get("moments", ()))
             try:
-                trainer.setup.on_step(trainer.commit_of(step, updates))
-            except Exception:
-                if not kept.has_changed():
-                    raise
-                # It may have stepped a scheduler past its end.
-                _log.exception("on_step cannot run twice, so step %d may lack its work", updates)
+                repeat.rewind()
+                self._repeat = repeat
+                with repeat:
+                    trainer.setup.on_step(trainer.commit_of(step, updates))
             finally:
-                self._kept = None
+                self._repeat = None
                 kept.restore()
+        if repeat.must_ask and not repeat.has_asked:
+            _log.warning(text := _NOT_REPEATED.format(step=updates))
+            launcher.report({"warning": text})
+            launcher.report({"lost_work": updates})
         self._hooked = step
+
+    def evaluating(self) -> AbstractContextManager[None]:
+        return nullcontext() if self._repeat is None else self._repeat.writable()
 
     @contextmanager
     def undoing_changes(self) -> Iterator[None]:
         flags = [(it, it.requires_grad) for it in self._trainer.setup.model.parameters()]
-        with closing(_Kept(self._trainer)) as kept:
+        with closing(Kept(self._trainer)) as kept:
             try:
                 yield
             finally:
@@ -155,28 +174,5 @@ class FollowUp:
                 kept.restore()
 
     def has_counted_twice(self) -> bool:
-        """Whether a repeat of `on_step` has changed the state, so that its verdicts are void."""
-        return self._kept is not None and self._kept.has_changed()
-
-
-class _Kept:
-    """The state of the latest commit, while `on_step` is called again."""
-
-    def __init__(self, trainer: Trainer) -> None:
-        self._known, self._attributes = trainer.known, trainer.state.attributes
-        self._copy = InitialState(trainer.state, trainer.seed.folder)
-        #: The state learns of a changed attribute only in an update.
-        self._values = self._attributes.look()
-
-    def has_changed(self) -> bool:
-        return bool(self._attributes.changes_since(self._values) or self._known.find_changes())
-
-    def restore(self) -> None:
-        self._attributes.return_to(self._values)
-        if self._known.find_changes():
-            self._copy.install()
-            self._known.refresh()
-            self._values = self._attributes.look()
-
-    def close(self) -> None:
-        self._copy.close()
+        """Whether this is a repeat of `on_step` whose verdicts are void."""
+        return self._repeat is not None and self._repeat.has_counted_twice()

@@ -217,6 +217,7 @@ class Loop:
     def _compute(self, task: Task.Compute) -> Pass | None:
         self._stage, position, sharding = Stage.COMPUTE, self.position, self.trainer.sharding
         position.group = position.assigned_group = task.members.group
+        position.batch_group = task.group
         self.checks.before_step(task, self.trainer.last_step)
         is_agreed = sharding is None or sharding.agrees_on(task)
         if not (is_agreed and self.shared_evaluation.before_pass(task)):
@@ -263,6 +264,7 @@ class Loop:
         if torch.is_inference_mode_enabled():  # No tensor that is made there can be in the state.
             with torch.inference_mode(False), torch.no_grad():
                 return self.step(metrics)
+        self._raise_for_on_step()
         trainer, position = self.trainer, self.position
         # Only the body holds on to the batch from here on.
         batch_id, position.open_pass = position.computed_pass().in_log, None
@@ -295,10 +297,16 @@ class Loop:
         finally:
             trainer.return_to_loop()
         self._is_in_step = False
+        self._raise_for_on_step()
         self.checks.after_step(is_warmup=batch_id is None, has_committed=has_committed)
         self._entry.after_step()
         commit = trainer.commit if has_committed else commit
         return commit and self.shared_evaluation.after_commit(commit)
+
+    def _raise_for_on_step(self) -> None:
+        """What it has raised after a SIGTERM leads from here to `_stay_for_last_save`."""
+        if (error := self.trainer.update.hook.put_off) and self._stage is Stage.COMPUTE:
+            raise error
 
     def _hand_in(self, metrics: Metrics) -> bool:
         """Answers the `Compute` task, unless a check asks for the pass again."""
@@ -398,7 +406,7 @@ class Loop:
             self.follow_up.before_update(task)
             with self.trainer.updating():
                 done = self.trainer.serve(task)
-            if not isinstance(done, Done.Applied):
+            if self.trainer.update.hook.put_off or not isinstance(done, Done.Applied):
                 self.follow_up.abandon()
             position.step, position.script_step = computing, position.script_step or outer
             position.may_hold_garbage = in_body or not isinstance(done, Done.Applied)
@@ -557,6 +565,8 @@ class Loop:
             self.position.leave_unless_finished(end, self.trainer.last_step)
         except RunExit:
             signals.raise_what_was_put_off()
+            if error := self.trainer.update.hook.put_off:
+                raise error from None
             raise
 
     def _stay_for_last_save(self) -> None:

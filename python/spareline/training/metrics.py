@@ -6,6 +6,8 @@ They travel after the gradient as float32, and are summed over the groups with i
 
 An integer travels as four digits in base 4096. Their sums are exact in float32 for up to 4,096
 groups, so a count of tokens is never rounded. An integer whose top digit is too large is refused.
+A Python integer may become a float later, as a loss term that begins as `0` does. A value with a
+fraction then takes the place of the lowest digit.
 """
 
 from collections.abc import Callable, Mapping, Sequence
@@ -168,7 +170,8 @@ class MetricsFormat:
         pieces = summed[1:].split([each.floats for each in self._statistics.values()])
         for (name, each), piece in zip(self._statistics.items(), pieces, strict=False):
             value = (_from_digits(piece) if each.is_integer else piece).view(each.shape)
-            stats[name] = value.item() if each.device is None else value.to(each.device)
+            is_number = each.device is None and value.numel() == 1
+            stats[name] = value.item() if is_number else value.to(each.device)
         return stats
 
     def _check(self, metrics: Metrics) -> None:
@@ -181,7 +184,7 @@ class MetricsFormat:
             first = self._statistics[name] if name in self._own_names else None
             now = _describe(metrics.stats[name]) if name in metrics.stats else None
             if not (first and now and now.shape == first.shape) or (
-                first.is_integer and not now.is_integer
+                first.is_integer and not now.is_integer and (first.device or first.shape)
             ):
                 raise refusal(
                     f"stats[{name!r}] is missing, new, or of another shape or type than at first",
@@ -209,8 +212,11 @@ def _shifts(like: Tensor) -> Tensor:
 def _digits(integers: Tensor) -> Tensor:
     digits = integers.long() >> _shifts(integers)
     digits[:-1] &= (1 << _DIGIT_BITS) - 1  # The last digit keeps the sign.
-    return digits.flatten().double()
+    as_float = integers.where(_shifts(integers) == 0, 0)
+    return digits.double().where(integers.frac() == 0, as_float).flatten()
 
 
 def _from_digits(digits: Tensor) -> Tensor:
+    if digits.frac().any():
+        return (digits.view(_DIGITS, -1).double() * (1 << _shifts(digits))).sum(0)
     return (digits.view(_DIGITS, -1).long() << _shifts(digits)).sum(0)

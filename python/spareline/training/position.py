@@ -33,6 +33,8 @@ class Position:
     step: int = 1
     log_step: int = 1
     group: int | None = None
+    #: `Run.batch_group`.
+    batch_group: int = 0
     #: The group that this host will compute in next, as far as it has been told.
     assigned_group: int | None = None
     #: By how much the log's numbers exceed those of the updates, as far as this host knows.

@@ -1,0 +1,15 @@
+# A repeat of `on_step` misses its milestone
+
+Id: 9c8-step-9. The independent test of the PyTorch client showed it.
+
+**How it showed.** `on_step` moved a milestone in `state` on and exported. The main worker was killed in the export, and the job ended with status 0 without it.
+
+**Cause.** The repeat began from the state after the step.
+
+**Fix.** Every host notes the state's numbers before `on_step`, and at its first question for the main group. They travel with the step's figures, so a host that has loaded the step has them. A repeat that still does not get to that question fails the job at its end.
+
+**Test.** `test_an_export_whose_moment_the_state_decides_is_repeated` and `test_work_that_a_repeat_does_not_reach_is_reported` in `test_repeated_work.py`.
+
+**Cost.** With an `on_step`, up to three more readings of `state` in each step, and copies of its one-element tensors. Not timed. An exception in the repeat now ends the process, and is no longer only logged.
+
+**Rejected.** A copy of the whole state before each `on_step` would double an average's memory.

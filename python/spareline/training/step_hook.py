@@ -1,0 +1,123 @@
+"""Calls the script's `on_step`, and notes what is needed if its work is cut short."""
+
+import sys
+import threading
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from traceback import walk_tb
+
+from spareline import torch_compat
+from spareline._native import SparelineError, has_caught_sigterm
+from spareline.errors import GroupBroken, RunExit
+from spareline.layout import local
+from spareline.state.attributes import differences
+from spareline.state.shard import Content
+from spareline.state.state import State
+from spareline.training.small_state import SmallState
+
+
+class StepHook:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        #: False if `Run.on_takeover` takes the place of a second call.
+        self.may_be_repeated = True
+        #: The state at the start of the latest call, and when it first asked for the main group.
+        self._moments: list[SmallState] = []
+        #: Whether that call may have had work for the main group.
+        self.has_work = False
+        self._is_running = False
+        #: What it has raised after a SIGTERM. The loop raises that once the update is over.
+        self.put_off: BaseException | None = None
+        #: The parts of the state that any call has changed.
+        self._ever_changed: set[str] = set()
+
+    def call(self, on_step: Callable[[], object]) -> None:
+        state = self._state
+        extras, versions, attributes = (
+            state.extras.read(),
+            self._versions(),
+            state.attributes.read(),
+        )
+        self._moments = [SmallState.of(state, extras)] if self.may_be_repeated else []
+        self.has_work, self._is_running = False, True
+
+        def changed() -> set[str]:
+            written = {name for name, _ in self._versions().items() - versions.items()}
+            entries = _changed_entries(extras, state.extras.read(), written)
+            return {*written, *entries, *differences(attributes, state.attributes.read())}
+
+        try:
+            with self._putting_off_exits():
+                on_step()
+        except (SparelineError, GroupBroken, RunExit):
+            raise
+        except BaseException as error:
+            # A state that lacks a part of `on_step` must not be saved. No count shows a write
+            # through `.data`, so an average is taken to change in every step.
+            usual = self._ever_changed | {name for name, it in extras.items() if it.is_large}
+            if not (has_caught_sigterm() and (_was_last_line(error) or usual <= changed())):
+                raise
+            self.put_off, self.has_work = self.put_off or error, True
+        finally:
+            self._is_running = False
+        self._ever_changed |= changed()
+
+    def note_question(self) -> None:
+        """The script asks whether this is the main group."""
+        if self._is_running and not self.has_work:
+            self.has_work = True
+            self._moments += [SmallState.of(self._state)] if self._moments else []
+
+    def moments(self) -> list[SmallState]:
+        """For a second call. Ask for them when the update is over."""
+        return [it.on_cpu(self._state) for it in self._moments if self.has_work]
+
+    def _versions(self) -> dict[str, int]:
+        live = {k: getattr(*place) for k, place in self._state.buffers.places.items()}
+        live = {k: it for k, it in live.items() if it is not None and not it.is_inference()}
+        counts = torch_compat.count_all_writes(live.values())
+        return self._state.versions() | dict(zip(live, counts, strict=True))
+
+    @contextmanager
+    def _putting_off_exits(self) -> Iterator[None]:
+        """After a SIGTERM, `sys.exit` returns, so that the rest of the update takes place."""
+        exit_now, thread = sys.exit, threading.current_thread()
+
+        def exit_later(status: str | int | None = None, /) -> None:
+            is_ours = self._is_running and threading.current_thread() is thread
+            if not (is_ours and has_caught_sigterm()) or sys.exception() is not None:
+                exit_now(status)
+            self.put_off = self.put_off or SystemExit(status)
+
+        vars(sys)["exit"] = exit_later
+        try:
+            yield
+        finally:
+            sys.exit = exit_now
+
+
+def _changed_entries(
+    before: Mapping[str, Content], after: Mapping[str, Content], written: set[str]
+) -> Iterator[str]:
+    for name, now in after.items():
+        then = before[name]
+        is_other = not now.is_large and (now.values, _places(now)) != (then.values, _places(then))
+        if is_other or not written.isdisjoint(now.tensors):
+            yield name
+        for path, node in now.values.items():
+            if isinstance(node, dict) and isinstance(old := then.values[path], dict):
+                items, earlier = node.get("dict", {}).items(), old.get("dict", {})
+                yield from (f"{path}.{k}" for k, v in items if earlier.get(k) != v)
+
+
+def _places(content: Content) -> list[int]:
+    return [local(it).data_ptr() for it in content.tensors.values()]
+
+
+def _was_last_line(error: BaseException) -> bool:
+    """Whether no function between `on_step` and the `raise` had a line left."""
+    return all(
+        line >= max(each or 0 for *_, each in frame.f_code.co_lines())
+        for frame, line in walk_tb(error.__traceback__)
+        if frame.f_code is not StepHook.call.__code__
+    )
