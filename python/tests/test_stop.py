@@ -136,7 +136,8 @@ for batch in run.batches(lambda _: torch.randn(2), steps=50):
 def test_a_stop_outlives_its_caller(cluster: Cluster, where: str):
     (script := cluster.out / "script.py").write_text(_DIES_AFTER_ITS_CALL)
     cluster.launch("--groups 3 --min-groups 2", script, where)
-    cluster.finish()
+    cluster.finish(1)  # Every main group dies in the work after that step.
+    assert "work after step 5," in cluster.output().partition("error: the run has stopped")[2]
     assert len(cluster.log()) == 5
 
 
