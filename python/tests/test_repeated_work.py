@@ -89,6 +89,18 @@ def test_so_does_one_that_is_assigned_anew(stub):
     assert saved == [1, 3, 6, 10, 15, 21]
 
 
+def test_so_does_a_table_outside_the_state_dict(stub):
+    def on_step(commit: spareline.Commit) -> None:
+        model.table.add_(1)
+        if run.is_main:
+            saved.append(model.table[0].item())
+
+    stub.not_main_in, saved, model = {3}, [], climber()
+    model.register_buffer("table", torch.zeros(2), persistent=False)
+    climb(model, run := run_of(model, on_step=on_step))
+    assert saved == [1, 2, 3, 4, 5, 6]
+
+
 def test_work_that_a_repeat_does_not_reach_is_reported(stub, monkeypatch):
     def on_step(commit: spareline.Commit) -> None:
         if commit.step not in seen and (seen.add(commit.step) or run.is_main):

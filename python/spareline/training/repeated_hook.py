@@ -30,8 +30,10 @@ class Kept:
         self._copy = InitialState(trainer.state, trainer.seed.folder)
         #: The state learns of a changed attribute only in an update.
         self._values = self._attributes.look()
+        self._tables = trainer.state.updated.look()
 
     def restore(self) -> None:
+        self._known.state.updated.return_to(self._tables)
         self._attributes.return_to(self._values)
         if self._known.find_changes():
             self._copy.install()
