@@ -6,17 +6,21 @@ inside the commit instead, on every host, and what it changes is part of the run
 """
 
 import logging
-from collections.abc import Callable, Collection, Iterable, Iterator
+import sys
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager
 from functools import wraps
+from inspect import isfunction, unwrap
 from itertools import islice
+from types import CodeType
 from typing import Any, ParamSpec, TypeVar
 
+import numpy as np
 from torch import Tensor, nn
 
 from spareline import Run
 from spareline._native import SparelineError
-from spareline.errors import RestartRequired, refusal
+from spareline.errors import refusal
 from spareline.state.attributes import Attributes, differences
 from spareline.state.model import Inventory
 
@@ -34,6 +38,7 @@ _TRAINERS_OWN = ("training", "_current_fx_name")
 _SEARCH_DEPTH = 4
 # A callback may also hold a whole dataset.
 _SEARCH_WIDTH = 64
+_FRAMEWORKS = ("lightning.", "torch.", "transformers.")
 
 _are_deferred = False
 
@@ -74,6 +79,35 @@ def overrides(owner: object, base: type, hook: str) -> bool:
     return hook in vars(owner) or getattr(type(owner), hook) is not getattr(base, hook)
 
 
+def scripts_hooks(owners: Iterable[object], *names: str) -> list[Callable[..., Any]]:
+    """The hooks of these names, except the frameworks' own."""
+    hooks = (getattr(owner, name) for owner in owners for name in names)
+    return [it for it in hooks if not _is_frameworks(it)]
+
+
+def names_in(hook: Any, model: nn.Module | None = None) -> set[str]:
+    """It follows the methods and functions that the hook names, except the frameworks' own."""
+    kinds, left = {type(getattr(hook, "__self__", None))}, [hook]
+    kinds |= set(map(type, () if model is None else model.modules()))
+    names: set[str] = set()
+    while left:
+        if code := getattr(function := unwrap(left.pop()), "__code__", None):
+            for name in _names_in_code(code) - names:
+                names.add(name)
+                found = [function.__globals__.get(name), *(getattr(it, name, None) for it in kinds)]
+                left += (it for it in found if isfunction(it) and not _is_frameworks(it))
+    return names
+
+
+def _names_in_code(code: CodeType) -> set[str]:
+    inner = (_names_in_code(it) for it in code.co_consts if isinstance(it, CodeType))
+    return set(code.co_names).union(*inner)
+
+
+def _is_frameworks(function: object) -> bool:
+    return str(getattr(function, "__module__", "")).startswith(_FRAMEWORKS)
+
+
 def check_marked_hooks(owner: object, allowed: Collection[str]) -> None:
     for name in dir(type(owner)):
         if hasattr(getattr(type(owner), name, None), _MARK) and name not in allowed:
@@ -102,15 +136,41 @@ class HookChecks:
     def __init__(self, run: Run, model: nn.Module, observers: Iterable[object]) -> None:
         self._run, self._model, self._observers = run, model, list(observers)
         self.attributes = Attributes(Inventory(model))
-        self._expected = self.attributes.read()
+        self._settings: dict[str, dict[str, Any]] = {}
+        self.accept_changes()
+        #: Where else the script keeps the values that a pass reads, by the prefix of their names.
+        self._tables = {"__main__": vars(sys.modules["__main__"])}
         self._check_no_copies()
+
+    def values(self) -> dict[str, Any]:
+        """The numbers, flags and texts of the model, the script and the owners of its hooks."""
+        found = _flat(self._tables) | self.attributes.look()
+        return {name: it for name, it in found.items() if _is_plain(it)}
+
+    def assign(self, values: Mapping[str, Any]) -> None:
+        """The names are those of `values`."""
+        of_model = self.attributes.look()
+        for name, value in values.items():
+            prefix, _, key = name.rpartition(".")
+            if prefix in self._tables:
+                self._tables[prefix][key] = value
+            else:
+                of_model[name] = value
+        self.attributes.return_to(of_model)
 
     def accept_changes(self) -> None:
         """Call it after code that may set attributes, such as a forward pass or a commit."""
-        self._expected = self.attributes.read()
+        self._expected, self._expected_settings = self.attributes.read(), _flat(self._settings)
 
-    def watch_variables(self, owners: Iterable[object], hooks: Iterable[str]) -> None:
+    def watch_settings(self, name: str, table: dict[str, Any]) -> None:
+        """For an object of the trainer's own that a pass reads. It counts as part of the model."""
+        self._settings[name] = self._tables[name] = table
+        self.accept_changes()
+
+    def watch_variables(self, owners: list[object], hooks: Iterable[str]) -> None:
         """Names the methods through which a pass reaches the script's own code."""
+        for index, owner in enumerate(owners):
+            self._tables[f"{type(owner).__name__}[{index}]"] = getattr(owner, "__dict__", {})
         self._run.adapter.watch_hooks(owners, hooks, _TRAINERS_OWN)
 
     def on_every_host(self, changed: list[str]) -> AbstractContextManager[None]:
@@ -119,6 +179,7 @@ class HookChecks:
 
     def changed_attributes(self) -> list[str]:
         changed = differences(self._expected, self.attributes.read())
+        changed |= differences(self._expected_settings, _flat(self._settings))
         return [name for name in changed if name.rpartition(".")[2] not in _TRAINERS_OWN]
 
     def check(self, hooks: str, *, thorough: bool = False) -> None:
@@ -161,31 +222,12 @@ class HookChecks:
                     )
 
 
-class EpochStarts:
-    """Runs the hooks that begin an epoch, including those of the epochs that this host missed.
+def _flat(tables: Mapping[str, Mapping[str, Any]]) -> dict[str, Any]:
+    return {f"{name}.{k}": v for name, table in tables.items() for k, v in table.items()}
 
-    These hooks may therefore set attributes of the model and unfreeze its layers on any host.
-    """
 
-    def __init__(self, checks: HookChecks, begin: Callable[[int], None], *, latest: int) -> None:
-        self._checks, self._begin, self._latest = checks, begin, latest
-        self.have_changed_the_model = False
-
-    def reach(self, epoch: int) -> None:
-        if epoch < self._latest:
-            if self.have_changed_the_model:
-                raise RestartRequired("the run went back to an epoch whose hooks it cannot undo")
-            self._latest = epoch - 1
-        while self._latest < epoch:
-            self._latest += 1
-            self._checks.accept_changes()
-            changed: list[str] = []
-            with self._checks.on_every_host(changed):
-                self._begin(self._latest)
-            self.have_changed_the_model |= bool(changed or self._checks.changed_attributes())
-            self._checks.accept_changes()
-            if self._latest == epoch:
-                self._checks.check("a hook at the start of an epoch", thorough=True)
+def _is_plain(value: object) -> bool:
+    return type(value) in (bool, int, float, str, type(None), np.float32, np.float64, np.int64)
 
 
 def _tensors_in(value: Any, known: set[int], depth: int) -> Iterator[Tensor]:

@@ -2,7 +2,8 @@
 
 The log's history, the best checkpoint and the patience of early stopping hold times and paths,
 which a replay would not reproduce. So they cannot be part of the run's state, whose digest must
-repeat. They are kept in a file beside the trainer's checkpoints instead. No update depends on it.
+repeat. They are kept in a file beside the trainer's checkpoints instead. Updates depend on them
+only through the hooks that begin an epoch, which get those of the previous epoch's end.
 
 The trainer's files change only by a replacement of that file, and only its owner can replace it:
 
@@ -31,6 +32,7 @@ import shutil
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 from copy import deepcopy
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 from uuid import uuid4
@@ -60,6 +62,9 @@ class Keeper(Protocol):
     def save_records(self) -> dict[str, Any]: ...
 
     def load_records(self, records: dict[str, Any]) -> None: ...
+
+    def recall(self, step: int, kept: dict[str, Any], latest: Callable[[], dict[str, Any]]) -> None:
+        """Goes back to the records of that step. Only the `latest` have the `NOT_REWOUND` keys."""
 
     def forget_after(self, step: int) -> None:
         """Drops the log of later steps, and each checkpoint that `Records.has` no longer."""
@@ -153,6 +158,11 @@ class Records:
         self._has_claimed = self._is_superseded = False
         #: The step in the name of its latest claim.
         self._claimed_in = 0
+        #: The updates that the keeper's present records cover.
+        self._as_of = 0
+        #: Those before the latest epoch, and the callbacks' states that its start has changed.
+        self._begun_after = 0
+        self._begun: dict[str, Any] = {}
         # A callback whose state cannot be saved is refused now, and not at the first evaluation.
         tree.encode(keeper.save_records(), "the trainer's records", {})
         self._initial = deepcopy(self._rewindable())
@@ -161,6 +171,10 @@ class Records:
     def is_superseded(self) -> bool:
         """Whether the main group has found, in this step, that another process has the records."""
         return self._is_superseded
+
+    @property
+    def updates(self) -> int:
+        return int(self._counters["step"])
 
     def is_passed(self) -> bool:
         """Whether another process has gone on without this one. Any rank may ask by itself."""
@@ -205,9 +219,54 @@ class Records:
             self._read(warn=is_main_group and not self._has_claimed and step > 1)
         if is_main_group:
             self._compare_with_recorded_step()
+        self._as_of = max(self._as_of, self._updates)
         if step == self._recorded:  # A replay does none of this step's work, which may not be over.
             self._run.adapter.leave_step_owed()
         return step > self._recorded and (self._has_claimed or not is_main_group)
+
+    def recall(self, updates: int) -> Callable[[], None]:
+        """Gives the keeper the records of an epoch's end. Any rank may call it by itself.
+
+        Call the result once the next epoch has begun. It brings back any later records.
+        """
+        keeper, as_of = self._keeper, self._as_of
+        later = deepcopy(keeper.save_records()) if as_of > updates else None
+        has_written_them = self._has_claimed and self._claim and self._updates == as_of == updates
+        if (kept := self._kept_at(updates)) and not has_written_them:
+            latest = kept.parent.with_name(f"{kept.parent.name.removeprefix('_')}.records")
+            keeper.recall(updates, self._values_in(kept), partial(self._values_in, latest))
+        elif later:
+            self._load(deepcopy(later), self._begun_after)
+        before = {k: fingerprint(v) for k, v in keeper.save_records()["callbacks"].items()}
+
+        def finish() -> None:
+            after = keeper.save_records()["callbacks"]
+            self._begun = {k: deepcopy(v) for k, v in after.items() if fingerprint(v) != before[k]}
+            self._begun_after = updates
+            if later:
+                self._load(later, as_of)
+
+        return finish
+
+    def first_to_begin(
+        self, updates: int, name: str, own: dict[str, Any]
+    ) -> tuple[Path, dict[str, Any]] | None:
+        """Notes `own`, unless this rank of another group was first. Returns that note."""
+        if (kept := self._kept_at(updates)) is None:
+            return None
+        rank = dist.get_rank() if dist.is_initialized() else 0
+        digest = self._header(kept).get("digest")
+        path = self._own_folder / "epochs" / f"{kept.name}-{digest}-{name}-{rank}"
+        if not path.exists():
+            # Of several folders that are renamed to one name, only the first gets there.
+            (staged := path.with_name(uuid4().hex)).mkdir(parents=True)
+            (staged / "values").write_bytes(_encode(own, {}))
+            sync(staged)
+            try:
+                sync(staged.rename(path))
+            except OSError:
+                shutil.rmtree(staged, ignore_errors=True)
+        return path, self._values_in(path / "values") or own
 
     def take_over(self, make_up: Callable[[], None]) -> None:
         """Call it in the process that goes on after the loop. It may only now be the main one.
@@ -411,7 +470,7 @@ class Records:
             origin = self._counters.get("origin")
             if has_lost_a_save or origin:
                 values, self._files = self._at_start()
-                self._keeper.load_records(self._keeper.save_records() | values)
+                self._load(self._keeper.save_records() | values, values.get("updates", 0))
                 self._keeper.forget_after(
                     origin["counters"]["step"] if origin else self._updates - 1
                 )
@@ -429,7 +488,32 @@ class Records:
         if is_lost or (is_earlier and not self._branch.has(int(header["updates"]), self._recorded)):
             self._rewind(values, Branch(json.loads(header["rewinds"])), is_lost=is_lost)
         else:
-            self._keeper.load_records(values)
+            self._load(values, int(header.get("updates", self._recorded)))
+
+    def _load(self, values: dict[str, Any], as_of: int) -> None:
+        """Records from before the latest epoch must not undo what its start has done."""
+        if as_of <= self._begun_after:
+            values = values | {"callbacks": values["callbacks"] | deepcopy(self._begun)}
+        self._as_of = as_of
+        self._keeper.load_records(values)
+
+    def _kept_at(self, updates: int) -> Path | None:
+        """The records of that step, on the way to the present weights. It may be another run's."""
+        run, counters, folder = self._run, self._counters, self._own_folder
+        branch = Branch.of(counters, counters["step"] + run.current_log_step - run.current_step)
+        while True:
+            for unused in branch.unused_at(updates + 1), branch.unused_at(updates):
+                if (kept := folder / f"step-{updates + unused}-{updates}").exists():
+                    return kept
+            if not (origin := counters.get("origin")) or updates > origin["counters"]["step"]:
+                return None
+            counters, folder = origin["counters"], self._folder / f"_spareline-{origin['run']}"
+            branch = Branch.of(counters, origin["log_step"])
+
+    def _values_in(self, path: Path) -> dict[str, Any]:
+        with suppress(FileNotFoundError):
+            return self._decode(path.read_bytes())[1]
+        return {}
 
     def _rewind(self, values: dict[str, Any], old: Branch, *, is_lost: bool) -> None:
         def find_files() -> bytes:
@@ -442,7 +526,8 @@ class Records:
         suffix = f"-lost-{uuid4().hex[:8]}"
         lost = [(it.place(old), it.aside(suffix)) for it in files if it.log_step >= end]
         earlier = self._kept_before(end, self._own_folder, self._branch)
-        self._keeper.load_records(values | (earlier or self._rewindable(self._at_start()[0])))
+        earlier = earlier or self._rewindable(self._at_start()[0])
+        self._load(values | earlier, earlier.get("updates", 0))
         shared = [self._updates - 1] if is_lost else []
         if old.rewinds != self._branch.rewinds:
             shared.append(self._branch.last_shared_step(old))
@@ -543,10 +628,11 @@ class Records:
             header: dict[str, Any] = {"step": self._latest, "updates": self._updates}
             header |= {"files": self._files, "moves": moves, "rewinds": self._branch.rewinds}
             self.is_midway = header["midway"] = is_midway
-            self._replace(self._path, self._keeper.save_records(), header)
+            values = self._keeper.save_records() | {"updates": self._updates}
+            self._replace(self._path, values, header)
             if keep:
-                name = f"step-{self._latest}-{self._updates}"
-                self._replace(self._own_folder / name, self._rewindable(), {"digest": self._digest})
+                kept = self._own_folder / f"step-{self._latest}-{self._updates}"
+                self._replace(kept, self._rewindable(values), {"digest": self._digest})
         except FileNotFoundError:
             if self._claim.exists():
                 raise
@@ -564,14 +650,11 @@ class Records:
 
     def _replace(self, path: Path, values: dict[str, Any], header: dict[str, Any]) -> None:
         assert self._claim is not None
-        tensors: dict[str, Tensor] = {}
-        header = header | {"values": tree.encode(values, "records", tensors)}
-        tensors = {k: v.detach().to("cpu", copy=True).contiguous() for k, v in tensors.items()}
-        with (partial := self._claim / "records").open("wb") as file:
-            file.write(safetensors.torch.save(tensors, {k: json.dumps(header[k]) for k in header}))
+        with (staged := self._claim / "records").open("wb") as file:
+            file.write(_encode(values, header))
             file.flush()
             os.fsync(file.fileno())
-        partial.replace(path)
+        staged.replace(path)
         sync(path)
 
     def _decode(self, content: bytes) -> tuple[dict[str, str], dict[str, Any]]:
@@ -629,6 +712,23 @@ class Records:
         data = torch.frombuffer(bytearray(content.ljust(length)), dtype=torch.uint8).to(device)
         dist.broadcast(data, 0)
         return data.cpu().numpy().tobytes()
+
+
+def fingerprint(values: object) -> str:
+    """Unlike a `repr`, it has all digits of all tensors."""
+    tensors: dict[str, Tensor] = {}
+    plain = tree.encode(values, "records", tensors)
+    return f"{plain} {tensors and hash(safetensors.torch.save(_on_cpu(tensors)))}"
+
+
+def _encode(values: dict[str, Any], header: dict[str, Any]) -> bytes:
+    tensors: dict[str, Tensor] = {}
+    header = header | {"values": tree.encode(values, "records", tensors)}
+    return safetensors.torch.save(_on_cpu(tensors), {k: json.dumps(header[k]) for k in header})
+
+
+def _on_cpu(tensors: dict[str, Tensor]) -> dict[str, Tensor]:
+    return {k: v.detach().to("cpu", copy=True).contiguous() for k, v in tensors.items()}
 
 
 def has_records(folder: Path) -> bool:

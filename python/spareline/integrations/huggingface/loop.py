@@ -25,19 +25,20 @@ from spareline import Commit, Run
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.branch import note_rewind
+from spareline.integrations.epochs import EpochStarts, trainable
 from spareline.integrations.hooks import (
-    EpochStarts,
     HookChecks,
     check_marked_hooks,
     deferring,
     overrides,
     replaced,
     runs_at_commit,
+    scripts_hooks,
 )
 from spareline.integrations.huggingface.arguments import check_prepared
 from spareline.integrations.huggingface.evaluation import SharedLoss
 from spareline.integrations.inputs import Inputs
-from spareline.integrations.records import Records
+from spareline.integrations.records import Records, fingerprint
 from spareline.state.extras import Counters
 
 _MAY_RUN_AT_COMMIT = ("on_step_end", "on_epoch_end", "on_epoch_begin")
@@ -110,6 +111,8 @@ class Loop:
         self._place: dict[str, bool] | None = None
         #: The latest step that this process has observed, and what the callbacks asked for in it.
         self._own_requests: dict[int, dict[str, bool]] = {}
+        #: The fingerprint of the callbacks' states after the latest step as the main process.
+        self._recorded = ""
         self.is_running = self.has_ended = False
 
         self._call_at_commit("on_epoch_begin")
@@ -118,24 +121,35 @@ class Loop:
             optimizer.register_step_post_hook(lambda *_: self._around_update(_OPTIMIZER_HOOKS[1]))
         limit = self._args.max_grad_norm
         state = {"lr_scheduler": trainer.lr_scheduler, "totals": self._totals}
-        self.run = Run(
-            model,
-            optimizer,
-            state=state | _saved_states(self._committers),
-            schedulers=[],
-            # The trainer logs the gradient's norm even if it does not clip.
-            clip_norm=limit if limit > 0 else math.inf,
-            on_step=self._commit,
-            partial_updates=not self._committers,
-        )
+        with trainable(model, optimizer, scripts_hooks(callbacks, *_MAY_RUN_AT_COMMIT)):
+            self.run = Run(
+                model,
+                optimizer,
+                state=state | _saved_states(self._committers),
+                schedulers=[],
+                # The trainer logs the gradient's norm even if it does not clip.
+                clip_norm=limit if limit > 0 else math.inf,
+                on_step=self._commit,
+                partial_updates=not self._committers,
+            )
         self._checks = HookChecks(self.run, model, self._observers)
         self._checks.watch_variables([trainer, trainer.compute_loss_func, *callbacks], _IN_A_PASS)
+        self._checks.watch_settings(
+            "label_smoother", getattr(trainer.label_smoother, "__dict__", {})
+        )
         settings = {f"trainer.{it}": partial(attrgetter(it), trainer) for it in _READ_ONCE}
         self._inputs = Inputs(self.run, self._data, settings)
-        # The trainer has begun the first epoch itself.
-        self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=0)
         folder, device = self._args.output_dir, self._args.device
         self.records = Records(self.run, self._totals, folder, device, self)
+        self._epochs = EpochStarts(
+            self.run,
+            self._checks,
+            self.records,
+            self._begin_epoch,
+            has_hooks=bool(scripts_hooks(callbacks, "on_epoch_begin")),
+            steps=(self._steps_per_epoch, self._state.max_steps),
+            latest=0,  # The trainer has begun the first epoch itself.
+        )
         self.shared_loss = SharedLoss(trainer, self.run)
 
     def train(self) -> None:
@@ -146,6 +160,7 @@ class Loop:
         if not self.run.is_main_group:
             self.records.end_postponed_epoch()
             raise RunExit(ExitReason.NOT_MAIN_GROUP)
+        self._epochs.catch_up((self._totals["step"] - 1) // self._steps_per_epoch)
         self.records.take_over(self._make_up_for_last_step)
         self.records.end_postponed_epoch()
         self._seek(self._totals["step"])
@@ -189,11 +204,12 @@ class Loop:
 
     def resume(self, records: dict[str, Any] | None, place: dict[str, Any]) -> None:
         trainer, step = self._trainer, self._totals["step"]
+        with self._inputs.unchanged():
+            self._epochs.reach((step - 1) // self._steps_per_epoch)
         if records is not None:
             self.load_records(records)
             self.forget_after(step)  # The former owner may have removed the best one already.
         with self._inputs.unchanged():
-            self._epochs.reach((step - 1) // self._steps_per_epoch)
             self._seek(step)
             self._elect(self.run.is_main)
             self._checks.accept_changes()
@@ -357,6 +373,9 @@ class Loop:
         self.stop_if_asked()
         if self.run.is_main_group:
             self._observed = commit.step
+        if self.run.is_main:
+            before, self._recorded = self._recorded, fingerprint(self.save_records()["callbacks"])
+            has_news |= before != self._recorded
         if has_news:
             with self.run.evaluating():
                 self.records.write(keep=is_milestone)
@@ -525,6 +544,10 @@ class Loop:
                 holder.load_state_dict(records["callbacks"][name])
         self._logged_totals = records.get("logged_totals", [])
         self._observed = records.get("observed", 0)
+
+    def recall(self, step: int, kept: dict[str, Any], latest: Callable[[], dict[str, Any]]) -> None:
+        history = [it for it in latest().get("log_history", []) if it["step"] <= step]
+        self.load_records(self.save_records() | kept | {"log_history": history})
 
     def forget_after(self, step: int) -> None:
         trainer, state = self._trainer, self._state

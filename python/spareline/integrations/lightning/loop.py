@@ -33,14 +33,15 @@ from spareline.data.microbatches import Place, by_place
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.branch import note_rewind
+from spareline.integrations.epochs import EpochStarts, trainable
 from spareline.integrations.hooks import (
-    EpochStarts,
     HookChecks,
     check_marked_hooks,
     deferring,
     overrides,
     replaced,
     runs_at_commit,
+    scripts_hooks,
 )
 from spareline.integrations.inputs import Inputs
 from spareline.integrations.lightning import logs
@@ -51,7 +52,7 @@ from spareline.integrations.lightning.position import Position
 from spareline.integrations.lightning.start_hooks import StartHooks
 from spareline.integrations.lightning.support import check_prepared
 from spareline.integrations.lightning.validation import SharedValidation
-from spareline.integrations.records import Records
+from spareline.integrations.records import Records, fingerprint
 from spareline.integrations.start import Start
 from spareline.state.extras import Counters
 from spareline.state.model import exclude_from_state
@@ -176,18 +177,21 @@ class Loop:
         trainer.optimizers[0].register_step_pre_hook(self._before_update)
         clips_itself = overrides(self._module, LightningModule, "configure_gradient_clipping")
         owners = [self._module, *trainer.callbacks]
-        self.run = Run(
-            self._module,
-            trainer.optimizers[0],
-            state=state | self._averages,
-            schedulers=[],
-            clip_norm=self._clip_norm,
-            on_step=self._commit,
-            partial_updates=not clips_itself and not any(map(_has_commit_hook, owners)),
-        )
+        hooks = scripts_hooks(owners, *_MAY_RUN_AT_COMMIT)
+        with trainable(self._module, trainer.optimizers[0], hooks):
+            self.run = Run(
+                self._module,
+                trainer.optimizers[0],
+                state=state | self._averages,
+                schedulers=[],
+                clip_norm=self._clip_norm,
+                on_step=self._commit,
+                partial_updates=not clips_itself and not any(map(_has_commit_hook, owners)),
+            )
         self.run.adapter.divides_by_microbatches()
         self._checks = HookChecks(self.run, self._module, self._observers)
-        self._checks.watch_variables([trainer.datamodule, *trainer.callbacks], _IN_A_PASS)
+        readable = [trainer.datamodule, *trainer.callbacks, self._module.hparams]
+        self._checks.watch_variables(readable, _IN_A_PASS)
         settings: dict[str, Callable[[], object]] = {
             "trainer.optimizers": lambda: tuple(trainer.optimizers),
             "trainer.lr_scheduler_configs": lambda: tuple(
@@ -196,9 +200,17 @@ class Loop:
         }
         settings |= {f"trainer.{it}": partial(attrgetter(it), trainer) for it in _READ_ONCE}
         self._inputs = Inputs(self.run, data, settings)
-        self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=-1)
         folder = trainer.default_root_dir
         self.records = Records(self.run, self._progress, folder, device, self)
+        self._epochs = EpochStarts(
+            self.run,
+            self._checks,
+            self.records,
+            self._begin_epoch,
+            has_hooks=bool(scripts_hooks(owners, "on_train_epoch_start")),
+            steps=(self._position.steps_per_epoch, self._last_step),
+            latest=-1,
+        )
         self._validation = SharedValidation(trainer, self.run, self._checks.accept_changes)
 
     def train(self) -> None:
@@ -221,6 +233,8 @@ class Loop:
             if not self.run.is_main_group:
                 self.records.end_postponed_epoch()
                 raise RunExit(ExitReason.NOT_MAIN_GROUP)
+            with replaced(self, "is_running", True):
+                self._epochs.catch_up(self._position.epoch_of(step))
             self.records.take_over(lambda: self._make_up_for_last_step(step))
             self.records.end_postponed_epoch()
             if not self._position.ends_epoch(step):
@@ -549,8 +563,7 @@ class Loop:
         if self.run.is_main_group and ends_epoch:
             self._observed = step
         if self.run.is_main:
-            # Tensors print with few digits, so this alone could miss a change.
-            records = repr(self.save_records() | {"metrics": None})
+            records = fingerprint(self.save_records() | {"metrics": None})
             has_news = has_logged or self.records.is_midway or records != self._recorded
             if has_news or validates or ends_epoch:
                 with self.run.evaluating():
@@ -731,6 +744,11 @@ class Loop:
                     saved = saved | {"patience": callback.patience}
                 callback.load_state_dict(saved)
         self._kept, self._replaced = self._kept_now(), records.get("replaced_files", [])
+
+    def recall(self, step: int, kept: dict[str, Any], latest: Callable[[], dict[str, Any]]) -> None:
+        records = self.save_records() | kept | {"waits_to_stop": False}
+        self._trainer._logger_connector._callback_metrics.clear()
+        self.load_records(records)
 
     def forget_after(self, step: int) -> None:
         self._observed = 0

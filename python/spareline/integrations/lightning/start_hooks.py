@@ -3,7 +3,6 @@
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
-from inspect import isfunction
 from typing import Any
 from uuid import uuid4
 
@@ -12,12 +11,11 @@ from safetensors.torch import load, save
 
 from spareline import Run
 from spareline.integrations.files import sync
-from spareline.integrations.hooks import overrides
+from spareline.integrations.hooks import names_in, overrides
 from spareline.integrations.start import Start
 from spareline.state.attributes import OF_EVERY_MODULE
 
 _START_HOOKS = ("on_fit_start", "on_train_start")
-_FRAMEWORKS = ("lightning.", "torch.")
 _RANKS = {"is_global_zero", "global_rank", "rank_zero_only"}
 
 
@@ -88,14 +86,4 @@ def share_statistics(trainer: Any, start: Start) -> None:
 
 
 def _asks_rank(hook: Any) -> bool:
-    """It follows the methods and functions that the hook names, except the frameworks' own."""
-    owner, left = type(getattr(hook, "__self__", None)), [hook]
-    names: set[str] = set()
-    while left:
-        if code := getattr(function := left.pop(), "__code__", None):
-            for name in set(code.co_names) - names:
-                names.add(name)
-                found = getattr(owner, name, function.__globals__.get(name))
-                if isfunction(found) and not str(found.__module__).startswith(_FRAMEWORKS):
-                    left.append(found)
-    return not _RANKS.isdisjoint(names)
+    return not _RANKS.isdisjoint(names_in(hook))

@@ -1,0 +1,191 @@
+"""What a trainer's hooks decide is the same in every process, and survives a stop and a fault."""
+
+import random
+from pathlib import Path
+
+import lightning.pytorch as pl
+import pytest
+import torch
+import transformers
+from torch.utils.data import DataLoader
+
+import spareline
+from spareline.integrations import at_commit, huggingface
+from spareline.integrations.lightning import SparelineStrategy
+from test_trainer_records import stub  # noqa: F401
+from trainer_faults import stopping_after
+
+# ruff: noqa: F811
+pytestmark = pytest.mark.filterwarnings("ignore:::lightning", "ignore:Detected call of")
+
+
+class Model(pl.LightningModule):
+    """In each step its weights rise by `push`, or by `hparams.push`."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.weight = torch.nn.Parameter(torch.zeros(()))
+        self.late = torch.nn.Parameter(torch.zeros(()))
+        self.push, self.hparams.push = 1.0, 0.0
+
+    def forward(self, labels):
+        return {"loss": -(self.weight + self.late) * (self.push + self.hparams.push)}
+
+    def training_step(self, *_):
+        return self(None)["loss"]
+
+    def validation_step(self, *_):
+        self.log("eval_loss", self(None)["loss"], batch_size=1)
+
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters(), 1.0)
+
+
+class Hooks(pl.Callback, transformers.TrainerCallback):
+    """A callback for both trainers."""
+
+    def begin(self, model: Model, epoch: int, loss: float | None) -> None:
+        pass
+
+    def evaluated(self) -> None:
+        pass
+
+    def on_train_epoch_start(self, trainer, model):
+        loss = trainer.callback_metrics.get("eval_loss")
+        self.begin(model, trainer.current_epoch, loss and float(loss))
+
+    def on_epoch_begin(self, args, state, control, model, **_):
+        losses = [it["eval_loss"] for it in state.log_history if "eval_loss" in it]
+        self.begin(model, round(state.epoch), losses[-1] if losses else None)
+
+    def on_evaluate(self, *_, **__):
+        self.evaluated()
+
+    on_validation_end = on_evaluate
+    on_train_end = staticmethod(lambda *_, **__: None)
+
+
+class Saved(Hooks):
+    value = 1.0
+
+    def state_dict(self):
+        return {"value": self.value}
+
+    def load_state_dict(self, state):
+        self.value = state["value"]
+
+
+def fit(library: str, folder: Path, *callbacks) -> Model:
+    """Four epochs of three steps."""
+    model, data = Model(), [{"labels": 0}] * 3
+    if library == "lightning":
+        torch.manual_seed(0)
+        options = {"logger": False, "accelerator": "cpu", "default_root_dir": folder}
+        options |= {"max_epochs": 4, "callbacks": list(callbacks), "num_sanity_val_steps": 0}
+        trainer = pl.Trainer(strategy=SparelineStrategy(), **options)
+        trainer.fit(model, DataLoader(data), DataLoader(data))
+        return model
+    options = {"use_cpu": True, "num_train_epochs": 4, "max_grad_norm": 0, "save_strategy": "no"}
+    options |= {"optim": "sgd", "learning_rate": 1.0, "lr_scheduler_type": "constant"}
+    options |= {"per_device_train_batch_size": 1, "dataloader_pin_memory": False}
+    arguments = huggingface.TrainingArguments(str(folder), eval_strategy="epoch", **options)
+    huggingface.Trainer(model, arguments, None, data, data, callbacks=list(callbacks)).train()
+    return model
+
+
+@pytest.fixture(params=["huggingface", "lightning"])
+def train(request, stub, monkeypatch, tmp_path):
+    """A new process goes on after each of the `stops`."""
+
+    def run(callback: type, *stops: int) -> Model:
+        for step in stops:
+            with stopping_after(monkeypatch, stub, step):
+                fit(request.param, tmp_path / "out", callback())
+        return fit(request.param, tmp_path / "out", callback())
+
+    return run
+
+
+class Doubling(Saved):
+    def begin(self, model, epoch, loss):
+        model.push = self.value = self.value * 2
+
+
+class Deciding(Saved):
+    def evaluated(self):
+        self.value += 1
+
+    def begin(self, model, epoch, loss):
+        model.push *= self.value
+
+
+class ByMetric(Hooks):
+    def begin(self, model, epoch, loss):
+        model.push += loss == -6
+
+
+class ByWeight(Hooks):
+    def begin(self, model, epoch, loss):
+        model.push += model.weight.item()
+
+
+@pytest.mark.parametrize(
+    ("callback", "is_owed", "pushes"),
+    [
+        (Doubling, True, [2, 4, 8, 16]),
+        (Doubling, False, [2, 4, 8, 16]),
+        (Deciding, True, [1, 2, 6, 24]),
+        (ByMetric, False, [1, 2, 2, 2]),
+        (ByWeight, False, [1, 4, 19, 91]),
+    ],
+)
+def test_a_new_process_begins_each_epoch_as_the_first_did(stub, train, callback, is_owed, pushes):
+    stub.is_owed = is_owed
+    model = train(callback, 4, 6, 11, 12)
+    assert (model.weight.item(), model.push) == (3 * sum(pushes), pushes[-1])
+
+
+def test_the_start_of_an_epoch_draws_the_same_numbers_in_every_process(train):
+    class Drawing(Hooks):
+        def begin(self, model, epoch, loss):
+            model.push = random.random()
+            drawn.add(model.push)
+
+    drawn: set[float] = set()
+    train(Drawing, 8)
+    assert len(drawn) == 4
+
+
+def test_a_process_that_begins_an_epoch_otherwise_is_refused(stub, train):
+    class Unsaved(Deciding):
+        state_dict, load_state_dict = Hooks.state_dict, Hooks.load_state_dict
+
+    with pytest.raises(spareline.BadInputError, match=r"`push` is 1\.0 on this host and 6\.0 on"):
+        train(Unsaved, 7)
+    assert stub.step == 7
+
+
+def test_a_layer_is_unfrozen_at_the_start_of_an_epoch(train):
+    class Unfreezing(Hooks):
+        def setup(self, trainer, model, stage):
+            model.late.requires_grad_(False)
+
+        def begin(self, model, epoch, loss):
+            model.late.requires_grad_(epoch >= 2)
+
+    assert train(Unfreezing, 2, 8).late.item() == 6
+
+
+def test_hparams_may_change_only_where_a_new_process_follows(stub, monkeypatch, tmp_path):
+    class Raising(pl.Callback):
+        def on_train_epoch_end(self, trainer, model):
+            model.hparams.push += 1
+
+    class InCommit(pl.Callback):
+        on_train_epoch_end = at_commit(Raising.on_train_epoch_end)
+
+    with pytest.raises(spareline.BadInputError, match="push"):
+        fit("lightning", tmp_path / "refused", Raising())
+    with stopping_after(monkeypatch, stub, 7):
+        fit("lightning", tmp_path / "out", InCommit())
+    assert fit("lightning", tmp_path / "out", InCommit()).weight.item() == 3 * (1 + 2 + 3 + 4)
