@@ -4,6 +4,7 @@ import csv
 import shutil
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import lightning.pytorch as pl
@@ -12,7 +13,7 @@ import torch
 import transformers
 from lightning.pytorch.callbacks import ModelCheckpoint
 from lightning.pytorch.loggers import CSVLogger
-from safetensors.torch import load_file
+from safetensors.torch import load_file, save_file
 from torch.utils.data import DataLoader
 
 import huggingface_script
@@ -23,7 +24,7 @@ from cluster.power import Disk
 from spareline.integrations import huggingface
 from spareline.integrations.lightning import SparelineStrategy
 from spareline.integrations.start import Start
-from test_trainer_records import stub  # noqa: F401
+from test_trainer_records import Climb, stub  # noqa: F401
 from trainer_faults import start_from_store, stopping_after
 
 # ruff: noqa: F811
@@ -296,3 +297,53 @@ def test_nobody_is_main_before_a_continued_run_trains(stub, monkeypatch, tmp_pat
         huggingface_script.build(huggingface, tmp_path, max_steps=4).train()
     start_from_store(monkeypatch, stub)
     assert not Start().is_main
+
+
+@pytest.mark.parametrize("train", [Climb.huggingface, Climb.lightning])
+def test_a_process_with_another_folder_goes_on_in_the_first(stub, monkeypatch, tmp_path, train):
+    with stopping_after(monkeypatch, stub, 3):
+        train(Climb(tmp_path / "12-00", 8, aim=6))
+    with suppress(KeyError):  # It looks for the best checkpoint in its own folder.
+        train(Climb(tmp_path / "12-01", 8, aim=6))
+    saved = [*tmp_path.glob("12-*/checkpoint-*"), *tmp_path.glob("12-*/*.ckpt")]
+    assert [(it.parent.name, it.stem[-1]) for it in saved] == [("12-00", "6")]
+
+
+def test_a_save_that_is_cut_off_leaves_the_earlier_model(stub, monkeypatch, tmp_path):
+    def tear(tensors, path, **_):
+        Path(path).write_bytes(b"torn")
+        raise KeyboardInterrupt
+
+    (trainer := huggingface_script.build(huggingface, tmp_path, max_steps=1)).train()
+    trainer.save_model(tmp_path / "best")
+    monkeypatch.setattr("transformers.modeling_utils.safe_save_file", tear)
+    with pytest.raises(KeyboardInterrupt):
+        trainer.save_model(tmp_path / "best")
+    assert head_in(tmp_path / "best").equal(trainer.model.lm_head.weight)
+
+
+def test_a_new_process_overwrites_no_weights_in_its_first_evaluation(stub, monkeypatch, tmp_path):
+    class Save(transformers.TrainerCallback):
+        def on_evaluate(self, args, state, control, **_):
+            torch.save(step := torch.tensor(state.global_step), tmp_path / "best.pt")
+            save_file({"step": step}, tmp_path / "best.safetensors")
+
+    for step in 6, 7:
+        with stopping_after(monkeypatch, stub, step):
+            huggingface_script.build(huggingface, tmp_path, [Save()], eval_on_start=True).train()
+    assert torch.load(tmp_path / "best.pt") == load_file(tmp_path / "best.safetensors")["step"] == 5
+
+
+def test_no_process_begins_a_run_until_a_main_one_has_ended_its_start_hooks(
+    stub, monkeypatch, tmp_path
+):
+    def restart(_: float) -> None:
+        successors.append(main.let_main_join_first())
+
+    (main := Start()).elect(str(tmp_path))
+    monkeypatch.setenv("SPARELINE_SLOT", "spare")
+    (spare := Start()).elect(str(tmp_path))
+    successors: list[None] = []
+    monkeypatch.setattr("spareline.integrations.start.time.sleep", restart)
+    spare.let_main_join_first()
+    assert len(successors) == 1

@@ -189,3 +189,41 @@ def test_hparams_may_change_only_where_a_new_process_follows(stub, monkeypatch, 
     with stopping_after(monkeypatch, stub, 7):
         fit("lightning", tmp_path / "out", InCommit())
     assert fit("lightning", tmp_path / "out", InCommit()).weight.item() == 3 * (1 + 2 + 3 + 4)
+
+
+class Counting(Saved):
+    def on_step_end(self, *_, **__):
+        self.value += 1
+        Counting.latest = self.value
+
+    on_train_batch_end = on_step_end
+
+
+@pytest.mark.parametrize("is_owed", [False, True])
+def test_a_callbacks_state_counts_each_step_once(stub, train, is_owed: bool):
+    stub.is_owed, stub.not_main_in = is_owed, {4, 9, 12}
+    train(Counting, 2, 8)
+    assert Counting.latest == 1 + 12
+
+
+def test_a_group_that_is_given_a_step_writes_what_rank_zero_would_have(stub, train):
+    class Writing(Hooks):
+        def __init__(self):
+            self.count, self.steps = 0, []
+
+        def end(self, step: int, is_main: bool) -> None:
+            self.count += 1
+            self.steps.append(step)
+            if is_main:
+                written.append((step, self.count, len(self.steps)))
+
+        def on_step_end(self, args, state, control, **_):
+            self.end(state.global_step, state.is_world_process_zero)
+
+        def on_train_batch_end(self, trainer, model, outputs, batch, index):
+            assert "loss" in outputs and "labels" in batch
+            self.end(trainer.global_step, trainer.is_global_zero)
+
+    written, stub.not_main_in = [], {2, 6, 12}
+    train(Writing)
+    assert written == [(step, step, step) for step in range(1, 13)]

@@ -1,8 +1,7 @@
-"""Makes what a trainer has written survive a power cut."""
+"""Puts what a trainer has written in place, and makes it survive a power cut."""
 
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 
 from spareline._native import sync_tree
@@ -15,18 +14,15 @@ def sync(path: str | Path) -> None:
             sync_tree(Path(local).absolute())
 
 
-@contextmanager
-def syncing_changes(folder: str) -> Iterator[None]:
-    """Syncs only the entries that the block writes, since the folder may hold anything else."""
-    before = _entries(folder)
-    yield
-    for path, _ in _entries(folder) - before:
-        sync(path)
-
-
-def _entries(folder: str) -> set[tuple[Path, int]]:
-    found = set()
-    for path in Path(folder).glob("*"):
-        with suppress(FileNotFoundError):
-            found.add((path, os.lstat(path).st_ctime_ns))
-    return found
+def move(source: Path, target: Path) -> None:
+    """A folder that exists keeps its other files, as it would if the trainer wrote into it."""
+    with suppress(FileNotFoundError):  # Another process has made this move.
+        if source.is_dir() and target.is_dir() and not target.is_symlink():
+            for each in list(source.iterdir()):
+                move(each, target / each.name)
+            return
+        if source.is_dir() and os.path.lexists(target):
+            target.unlink()
+        elif os.path.lexists(source) and target.is_dir() and not target.is_symlink():
+            target.rename(source.with_name("replaced"))
+        source.replace(target)

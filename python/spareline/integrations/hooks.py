@@ -196,7 +196,7 @@ class HookChecks:
 
     @contextmanager
     def forgiving(self) -> Iterator[None]:
-        """For the end of an epoch in a process that lacks its last step, and so the hooks' lists.
+        """For the end of a step or an epoch in a process that may lack what the hooks collect.
 
         Other ranks could be left waiting in a collective, so only a lone rank can go on.
         """
@@ -206,7 +206,7 @@ class HookChecks:
             is_fatal = isinstance(error, SparelineError) or self._run.adapter.is_sharded
             if is_fatal or self.changed_attributes() or self._run.find_changes():
                 raise
-            _log.exception("a hook has failed in the repeat of an epoch's end, which goes on")
+            _log.exception("a hook has failed in the repeat of a step's work, which goes on")
 
     def _check_no_copies(self) -> None:
         shapes = {p.shape for p in self._model.parameters() if p.dim() > 1}

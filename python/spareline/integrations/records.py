@@ -46,7 +46,8 @@ from torch import Tensor
 from spareline import Run, tree
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.branch import Branch
-from spareline.integrations.files import sync
+from spareline.integrations.files import move, sync
+from spareline.integrations.first_folder import FirstFolder
 
 _TAKE_OVERS_MAX = 4
 
@@ -71,6 +72,9 @@ class Keeper(Protocol):
 
     def stop_if_asked(self) -> None:
         """An early stop is in the run's log before the records have what led to it."""
+
+    def move_to(self, folder: Path) -> None:
+        """An earlier main process has had this folder, in place of the one in the script."""
 
     def resign(self) -> None: ...
 
@@ -110,10 +114,10 @@ class _Moves(NamedTuple):
             if self.scratch is not None and "://" in source:
                 _move_objects(source, target)
             elif self.scratch is not None:
-                _move(Path(source), Path(target))
+                move(Path(source), Path(target))
             elif os.path.lexists(source) and not os.path.lexists(target):
                 Path(target).parent.mkdir(parents=True, exist_ok=True)
-                _move(Path(source), Path(target))
+                move(Path(source), Path(target))
             sync(target)
         if self.scratch is not None:
             _remove(self.scratch)
@@ -121,7 +125,13 @@ class _Moves(NamedTuple):
 
 class Records:
     def __init__(
-        self, run: Run, counters: dict[str, Any], folder: str, device: torch.device, keeper: Keeper
+        self,
+        run: Run,
+        counters: dict[str, Any],
+        folder: str,
+        store: str | None,
+        device: torch.device,
+        keeper: Keeper,
     ) -> None:
         """`counters` is in the run's state, has the "step", and gets `branch.note_rewind`."""
         if "://" in folder:
@@ -130,7 +140,7 @@ class Records:
                 "use a folder on a file system that all machines share",
             )
         self._run, self._folder, self._device = run, Path(folder).absolute(), device
-        self._counters, self._keeper = counters, keeper
+        self._counters, self._keeper, self._first_folder = counters, keeper, FirstFolder(store)
         # A process that is left behind loses the records to the next main one, and so its save.
         run.evaluating_s = math.inf
         run.on_takeover = self._finish_previous_step
@@ -175,6 +185,11 @@ class Records:
     @property
     def updates(self) -> int:
         return int(self._counters["step"])
+
+    @property
+    def cover_latest_step(self) -> bool:
+        """Whether the records that were read last are from after that step's own hooks."""
+        return self._recorded >= self._latest
 
     def is_passed(self) -> bool:
         """Whether another process has gone on without this one. Any rank may ask by itself."""
@@ -230,6 +245,7 @@ class Records:
         Call the result once the next epoch has begun. It brings back any later records.
         """
         keeper, as_of = self._keeper, self._as_of
+        self._move_to(self._find_first_folder())
         later = deepcopy(keeper.save_records()) if as_of > updates else None
         has_written_them = self._has_claimed and self._claim and self._updates == as_of == updates
         if (kept := self._kept_at(updates)) and not has_written_them:
@@ -464,6 +480,7 @@ class Records:
         has_lost_a_save, self._is_superseded = self._is_superseded, False
         # A process that wakes in the step before must not take the records from its successor.
         self._claimed_in = self._latest + self._is_resuming
+        self._move_to(self._from_rank_0(self._find_first_folder))
         self._has_claimed = bool(self._from_rank_0(lambda: self._try_to_claim(is_lost=is_lost)))
         content = self._from_rank_0(lambda: self._path.read_bytes() if self._path.exists() else b"")
         if not content:
@@ -496,6 +513,16 @@ class Records:
             values = values | {"callbacks": values["callbacks"] | deepcopy(self._begun)}
         self._as_of = as_of
         self._keeper.load_records(values)
+
+    def _find_first_folder(self) -> bytes:
+        first = None if self._path.exists() else self._first_folder.read(self._run.id)
+        return bytes(first if first and (first / self._own_folder.name).exists() else self._folder)
+
+    def _move_to(self, name: bytes) -> None:
+        if (folder := Path(os.fsdecode(name))) != self._folder:
+            _log.warning("the trainer's folder is the first main process's, %s", folder)
+            self._folder = folder
+            self._keeper.move_to(folder)
 
     def _kept_at(self, updates: int) -> Path | None:
         """The records of that step, on the way to the present weights. It may be another run's."""
@@ -589,6 +616,8 @@ class Records:
             with suppress(FileNotFoundError):
                 shutil.rmtree(other.rename(self._own_folder / f"lost-{other.name}"), True)
         self._claim = claim
+        if not self._path.exists():
+            self._first_folder.write(self._run.id, self._folder)
         _Moves(*json.loads(self._header().get("moves", "[]"))).make()
         return b"claimed"
 
@@ -740,20 +769,6 @@ def _device_for_collectives() -> str | None:
     if not dist.is_initialized() or dist.get_world_size() == 1:
         return None
     return "cpu" if "cpu:" in dist.get_backend_config() else "cuda"
-
-
-def _move(source: Path, target: Path) -> None:
-    """A folder that exists keeps its other files, as it would if the trainer wrote into it."""
-    with suppress(FileNotFoundError):  # Another process has made this move.
-        if source.is_dir() and target.is_dir() and not target.is_symlink():
-            for each in list(source.iterdir()):
-                _move(each, target / each.name)
-            return
-        if source.is_dir() and os.path.lexists(target):
-            target.unlink()
-        elif os.path.lexists(source) and target.is_dir() and not target.is_symlink():
-            target.rename(source.with_name("replaced"))
-        source.replace(target)
 
 
 def _move_objects(source: str, target: str) -> None:

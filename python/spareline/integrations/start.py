@@ -13,6 +13,7 @@ import os
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +25,8 @@ _FIRST_SLOT = "g0r0"
 _STATUS_WAIT_S = 120
 # A main process that is slower than this may get another group than the first.
 _HEAD_START_S = 30
+# Without a launcher, a main process that has died in its start hooks has no successor.
+_RESTART_S = 120
 
 _log = logging.getLogger(__name__)
 #: Whether this process is the main one, by the coordinators of the run that it has trained in.
@@ -34,6 +37,8 @@ class Start:
     def __init__(self) -> None:
         #: The run's own folder inside the trainer's, from `elect` on.
         self.folder: Path | None = None
+        #: Where the run keeps its checkpoints.
+        self.store: str | None = None
         self._run_id: str | None = None
         self._is_new_run = False
         self._is_candidate, self._has_lost = True, False
@@ -65,6 +70,7 @@ class Start:
 
     def let_main_join_first(self) -> None:
         """Unless the launcher deals out the slots, the first process to join gets the first."""
+        self._wait_for_start_hooks()
         deadline = time.monotonic() + _HEAD_START_S
         while self._has_lost and time.monotonic() < deadline and _status().get("hosts") == []:
             time.sleep(2)
@@ -82,6 +88,20 @@ class Start:
         if self._coordinators is not None:
             _verdicts[self._coordinators] = is_main
 
+    def _wait_for_start_hooks(self) -> None:
+        """If the main process dies in them, its successor must find a run without a step."""
+        if self.folder is None or not self._is_new_run or self._had_joined:
+            return
+        begun, ended = self.folder / "start", self.folder / "started"
+        if self.is_main:
+            with suppress(FileNotFoundError):  # A hook has emptied the trainer's folder.
+                ended.touch()
+        deadline = time.monotonic() + _RESTART_S
+        while begun.exists() and not ended.exists() and time.monotonic() < deadline:
+            if any(self.folder.glob("claim-*")):
+                return
+            time.sleep(0.1)
+
     def _follows_another(self) -> bool:
         return self._coordinators in _verdicts and not self._has_trained
 
@@ -89,6 +109,7 @@ class Start:
         self._had_joined = replica_group.current() is not None
         status = _status()
         self._run_id = status.get("run_id")
+        self.store = status.get("checkpoints", {}).get("store_location")
         if self._had_joined:
             slots = {it["name"]: it["slot"] for it in status.get("hosts", ())}
             is_first = slots.get(host_name()) == {"group": 0, "rank": 0}

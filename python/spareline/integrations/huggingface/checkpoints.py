@@ -1,18 +1,52 @@
 """Lets the trainer's own code save and rotate its checkpoints, through the `Records`."""
 
 import os
-from collections.abc import Iterator
+import re
+import shutil
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 from unittest.mock import patch
+from uuid import uuid4
 
 import transformers
 from transformers import trainer_utils
 from transformers.trainer import TRAINER_STATE_NAME
 
+from spareline.integrations.files import move, sync
 from spareline.integrations.hooks import replaced
 from spareline.integrations.huggingface.loop import Loop
+
+_SCRATCH = "_spareline-model-"
+_SHARD = re.compile(r"model(-\d{5}-of-\d{5}\.safetensors|\.safetensors\.index\.json)")
+
+
+def replace_model(
+    folder: Path, write: Callable[[str], None], may_save: Callable[[], bool], *, is_alone: bool
+) -> None:
+    """Each file is whole before it replaces another. If `is_alone`, no other process saves."""
+    for left_over in folder.glob(f"{_SCRATCH}*") if is_alone else ():
+        shutil.rmtree(left_over, ignore_errors=True)
+    (scratch := folder / f"{_SCRATCH}{uuid4().hex}").mkdir(parents=True)
+    try:
+        write(str(scratch))
+        sync(scratch)
+        if may_save():  # This process may have been paused for long.
+            names = sorted(os.listdir(scratch))
+            for name in names:
+                move(scratch / name, folder / name)
+            for name in names:
+                sync(folder / name)
+            for name in filter(_SHARD.fullmatch, set(os.listdir(folder)) - set(names)):
+                if any(it.startswith("model") for it in names):
+                    (folder / name).unlink(missing_ok=True)
+    except Exception:
+        if may_save():  # Otherwise the next main process has removed the scratch folder.
+            raise
+    finally:
+        shutil.rmtree(scratch, ignore_errors=True)
 
 
 @contextmanager

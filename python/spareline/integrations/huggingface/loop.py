@@ -11,8 +11,10 @@ import os
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from copy import deepcopy
 from functools import partial
 from operator import attrgetter
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -39,6 +41,7 @@ from spareline.integrations.huggingface.arguments import check_prepared
 from spareline.integrations.huggingface.evaluation import SharedLoss
 from spareline.integrations.inputs import Inputs
 from spareline.integrations.records import Records, fingerprint
+from spareline.integrations.step_ends import StepEnds
 from spareline.state.extras import Counters
 
 _MAY_RUN_AT_COMMIT = ("on_step_end", "on_epoch_end", "on_epoch_begin")
@@ -73,6 +76,7 @@ class Loop:
         options: Mapping[str, Any],
         set_main: Callable[[bool], None],
         reporters: list[TrainerCallback],
+        store: str | None,
         *,
         began_as_main: bool,
     ) -> None:
@@ -93,6 +97,7 @@ class Loop:
             check_marked_hooks(callback, _MAY_RUN_AT_COMMIT)
         self._committers = [each for each in callbacks if _has_commit_hook(each)]
         self._observers = [each for each in callbacks if not _has_commit_hook(each)]
+        self._step_ends = StepEnds(callbacks, "on_step_end")
         #: Totals over the whole run. They are part of its state, so a spare has them too.
         self._totals = Counters(step=0, loss=0.0, flos=0.0, tokens=0)
         self._learning_rate: float | None = None
@@ -140,7 +145,7 @@ class Loop:
         settings = {f"trainer.{it}": partial(attrgetter(it), trainer) for it in _READ_ONCE}
         self._inputs = Inputs(self.run, self._data, settings)
         folder, device = self._args.output_dir, self._args.device
-        self.records = Records(self.run, self._totals, folder, device, self)
+        self.records = Records(self.run, self._totals, folder, store, device, self)
         self._epochs = EpochStarts(
             self.run,
             self._checks,
@@ -198,7 +203,7 @@ class Loop:
             DefaultFlowCallback().on_step_end(self._args, self._state, usual := TrainerControl())
         requests = _requests(usual) if is_new else self._own_requests[step]
         is_due = requests["should_evaluate"] or requests["should_save"]
-        if is_due or self.ends_epoch(step):
+        if is_due or self.ends_epoch(step) or self._step_ends.owners:
             return requests | {"has_ended_epoch": False, "is_new": is_new}
         return None
 
@@ -215,14 +220,28 @@ class Loop:
             self._checks.accept_changes()
             if place.get("is_new"):
                 vars(trainer.control).update(dict.fromkeys(_REQUESTS, False))
-                self._call("on_step_end")
-                self._checks.check("on_step_end")
+                self._end_step_again(None)
             else:
                 vars(trainer.control).update({it: place[it] for it in _REQUESTS})
+                if records is None and not self.records.cover_latest_step:
+                    self._end_step_again(self._step_ends.owners)
+            self._checks.check("on_step_end")
             trainer.control.should_log = False
             commit = Commit(step, groups=0, loss=math.nan, grad_norm=None)
             has_ended_epoch = place["has_ended_epoch"]
             self._record(commit, has_news=True, has_ended_epoch=has_ended_epoch, is_repeat=True)
+
+    def _end_step_again(self, callbacks: list[Any] | None) -> None:
+        counted = deepcopy(self.save_records()) if self.records.cover_latest_step else None
+        stops = self._trainer.control.should_training_stop
+        with self._step_ends.repeating(self.run.current_log_step), self._checks.forgiving():
+            self._call("on_step_end", callbacks)
+        if counted:  # A stop that the first call asked for is in the run's log.
+            self.load_records(counted)
+            self._trainer.control.should_training_stop = stops
+
+    def move_to(self, folder: Path) -> None:
+        self._args.output_dir = str(folder)
 
     def ends_epoch(self, step: int) -> bool:
         return step % self._steps_per_epoch == 0
@@ -327,7 +346,12 @@ class Loop:
         self._seek(commit.step)
         is_first_record = self._elect(self.run.is_main)
         self._checks.accept_changes()
-        self._call("on_step_end")
+        if is_repeat:
+            self._end_step_again(None)
+        else:
+            end = self._step_ends.begin(commit.log_step)
+            self._call("on_step_end")
+            end()
         self._steps_observed += 1
         self._checks.check("on_step_end", thorough=self._steps_observed <= _THOROUGH_STEPS)
         self._own_requests = {commit.step: _requests(self._trainer.control)}

@@ -1,22 +1,24 @@
 """The Hugging Face `Trainer`, with Spareline's loop in place of its own."""
 
 import logging
-from contextlib import AbstractContextManager, ExitStack, nullcontext
+import os
+from contextlib import AbstractContextManager, ExitStack
 from copy import copy
 from functools import partial, wraps
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
+import safetensors.torch
+import torch
 import transformers
 
 from spareline import Run
 from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
-from spareline.integrations.files import syncing_changes
 from spareline.integrations.hooks import deferring, replaced
 from spareline.integrations.huggingface.arguments import check_arguments, check_overrides
-from spareline.integrations.huggingface.checkpoints import saving_through
+from spareline.integrations.huggingface.checkpoints import replace_model, saving_through
 from spareline.integrations.huggingface.loop import Loop
 from spareline.integrations.records import has_records
 from spareline.integrations.start import Start
@@ -101,10 +103,16 @@ class Trainer(transformers.Trainer):
         """The ranks of a sharded model gather its weights together, whether or not one writes."""
         if self._has_left:
             _log.warning("save_model() writes nothing here, since this is not the main group")
-        elif (writes := self._may_save()) or self.args.world_size > 1:
-            folder = output_dir or self.args.output_dir or ""
-            with self._saving_only_if_main(), syncing_changes(folder) if writes else nullcontext():
+        elif self._may_save() or self.args.world_size > 1:
+            with self._saving_only_if_main():
                 super().save_model(output_dir, *args, **kwargs)
+
+    def _save(self, output_dir: str | None = None, state_dict: Any = None) -> None:
+        write = partial(super()._save, state_dict=state_dict)
+        if not self._may_save():
+            return write(output_dir)
+        folder = Path(output_dir or self.args.output_dir or "")
+        return replace_model(folder, write, self._may_save, is_alone=self._loop is not None)
 
     def evaluation_loop(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
         alone = partial(super().evaluation_loop, dataloader, *args, **kwargs)
@@ -136,7 +144,13 @@ class Trainer(transformers.Trainer):
         began_as_main = self.is_world_process_zero()
         self._set_main(False)
         self._loop = Loop(
-            self, model, options, self._set_main, self._reporters, began_as_main=began_as_main
+            self,
+            model,
+            options,
+            self._set_main,
+            self._reporters,
+            self._start.store,
+            began_as_main=began_as_main,
         )
         try:
             with saving_through(self._loop):
@@ -161,6 +175,10 @@ class Trainer(transformers.Trainer):
                     own = [it for it in handler.callbacks if not _is_reporter(it)]
                     handler = copy(handler)
                     handler.callbacks = own
+                    muted.enter_context(_keeping_files(torch, "save", "f"))
+                    muted.enter_context(
+                        _keeping_files(safetensors.torch, "serialize_file", "filename")
+                    )
                     if hasattr(kind := type(self.model), "save_pretrained"):
                         muted.enter_context(patch.object(kind, "save_pretrained"))
             return type(handler).call_event(handler, hook, args, state, control, **kwargs)
@@ -207,6 +225,19 @@ class Trainer(transformers.Trainer):
 
     def _data_parallel_ranks(self) -> int:
         return int(self.args.world_size // self.get_tp_size())
+
+
+def _keeping_files(module: object, name: str, keyword: str) -> AbstractContextManager[object]:
+    """This function, whose second argument is a path, then replaces no file that has contents."""
+    plain = getattr(module, name)
+
+    def save(*args: Any, **kwargs: Any) -> None:
+        path: Any = args[1] if len(args) > 1 else kwargs.get(keyword)
+        exists = isinstance(path, str | os.PathLike) and os.path.isfile(path)
+        if not (exists and os.path.getsize(path)):
+            plain(*args, **kwargs)
+
+    return patch.object(module, name, save)
 
 
 def _is_reporter(callback: object) -> bool:

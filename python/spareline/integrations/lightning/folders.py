@@ -8,6 +8,7 @@ command, another run or a copy of the folder writes where its script says.
 import json
 import os
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 from lightning.pytorch.callbacks import ModelCheckpoint
@@ -21,7 +22,7 @@ from spareline.integrations.start import Start
 class Folders:
     def __init__(self, trainer: Any) -> None:
         self._trainer = trainer
-        self._command = f"{job.command_digest()} in {os.path.realpath(trainer.default_root_dir)}"
+        self._root = Path(os.path.realpath(trainer.default_root_dir))
         #: Each logger's version and each callback's folder, or `None` if Lightning is to choose.
         self._named: dict[object, Any] = {}
 
@@ -49,6 +50,17 @@ class Folders:
             for logger, version in zip(self._loggers(), json.loads(note.read_text()), strict=False):
                 if self._named.get(logger) is None:
                     _set_version(logger, version)
+
+    def move_to(self, root: Path) -> None:
+        """The loggers in the trainer's folder follow it. The records name the checkpoints'."""
+        for logger in (it for it in self._loggers() if "://" not in it.save_dir):
+            if (folder := Path(os.path.realpath(logger.save_dir))).is_relative_to(self._root):
+                logger._root_dir = logger._save_dir = str(root / folder.relative_to(self._root))
+        self._trainer._default_root_dir, self._root = str(root), root.resolve()
+
+    @property
+    def _command(self) -> str:
+        return f"{job.command_digest()} in {self._root}"
 
     def save(self) -> dict[str, Any]:
         checkpointers = self._checkpointers()

@@ -54,6 +54,7 @@ from spareline.integrations.lightning.support import check_prepared
 from spareline.integrations.lightning.validation import SharedValidation
 from spareline.integrations.records import Records, fingerprint
 from spareline.integrations.start import Start
+from spareline.integrations.step_ends import StepEnds
 from spareline.state.extras import Counters
 from spareline.state.model import exclude_from_state
 
@@ -121,6 +122,10 @@ class Loop:
         self._position = Position(trainer)
         self._start_hooks = StartHooks(trainer)
         self._modes = Modes(self._module)
+        others = [it for it in trainer.callbacks if not isinstance(it, ModelCheckpoint)]
+        self._step_ends = StepEnds([*others, self._module], "on_train_batch_end")
+        #: The arguments of the latest step's `on_train_batch_end`.
+        self._batch_end: tuple[Any, ...] = ()
         self._logs = logs.HeldLogs(trainer)
         self._step_schedulers = self._fit.epoch_loop.update_lr_schedulers
         steps = trainer.estimated_stepping_batches
@@ -201,7 +206,7 @@ class Loop:
         settings |= {f"trainer.{it}": partial(attrgetter(it), trainer) for it in _READ_ONCE}
         self._inputs = Inputs(self.run, data, settings)
         folder = trainer.default_root_dir
-        self.records = Records(self.run, self._progress, folder, device, self)
+        self.records = Records(self.run, self._progress, folder, start.store, device, self)
         self._epochs = EpochStarts(
             self.run,
             self._checks,
@@ -266,10 +271,43 @@ class Loop:
 
     def _save_after_batch(self, step: int) -> None:
         trainer = self._trainer
+        if not self.records.cover_latest_step:
+            self._end_batch_again()
         for callback in trainer.checkpoint_callbacks:
             callback._last_global_step_saved = step - 1
             if isinstance(callback, ModelCheckpoint):
                 callback.on_train_batch_end(trainer, self._module, None, None, self._fit.batch_idx)
+
+    def _end_batch_again(self) -> None:
+        """A process that has not computed the step has neither its outputs nor its batch."""
+        step, module = self.run.current_log_step, self._module
+        strategy = self._trainer.strategy
+        has_seen = self._step_ends.has_seen(step)
+        # A hook that fails for that reason would leave the other ranks in a collective.
+        if self.run.adapter.is_sharded and not strategy.reduce_boolean_decision(has_seen):
+            return
+        arguments = self._batch_end if has_seen else (None, None, self._fit.batch_idx)
+        with self._step_ends.repeating(step), replaced(module, "log", lambda *_, **__: None):
+            for owner in self._step_ends.owners:
+                first = () if owner is module else (self._trainer, module)
+                with self._checks.forgiving():
+                    owner.on_train_batch_end(*first, *arguments)
+
+    def _noting_batch_end(self, log_step: int) -> AbstractContextManager[None]:
+        """Lightning calls the module's hook after those of the callbacks."""
+        plain, end = hook_calls._call_lightning_module_hook, self._step_ends.begin(log_step)
+
+        def call(trainer: Any, hook: str, *args: Any, **options: Any) -> Any:
+            result = plain(trainer, hook, *args, **options)
+            if hook == "on_train_batch_end":
+                self._batch_end = args
+                end()
+            return result
+
+        return replaced(hook_calls, "_call_lightning_module_hook", call)
+
+    def move_to(self, folder: Path) -> None:
+        self._folders.move_to(folder)
 
     def unfinished(self, *, has_seen: bool) -> dict[str, Any] | None:
         step = self._progress["step"]
@@ -280,7 +318,8 @@ class Loop:
             self._position.after_batch(step)
             metrics, validates = None, self._fit.epoch_loop._should_check_val_fx(fetcher)
         intervals = [it._every_n_train_steps for it in self._checkpointers()]
-        if validates or fetcher.done or any(it and step % it == 0 for it in intervals):
+        saves = self._step_ends.owners or any(it and step % it == 0 for it in intervals)
+        if validates or fetcher.done or saves:
             return {"should_stop": False, "validates": validates, "metrics": metrics}
         return None
 
@@ -447,6 +486,8 @@ class Loop:
         self._checks.accept_changes()
         self._after_commit.enter_context(self._logs.releasing(commit.stats))
         self._after_commit.enter_context(self._saving_on_exception())
+        if self._step_ends.owners:
+            self._after_commit.enter_context(self._noting_batch_end(commit.log_step))
 
     @contextmanager
     def _saving_on_exception(self) -> Iterator[None]:

@@ -1,0 +1,16 @@
+# A Hugging Face callback's state goes back
+
+Ids: 9c8-trainers-13. Found by the independent test of the connectors.
+
+**How it showed.** A callback counted a budget of 40 steps. After Ctrl-C or one kill at step 25, the run stopped at about step 65.
+
+**Cause.** The records were written only in steps that log, evaluate or save, and a new main process replaced its own state with them.
+
+**Fix.** They are written in each step that changes a callback's state. If the main process dies before that, the next one repeats `on_step_end` from the previous step's records.
+Both trainers compare all digits of the state, where Lightning's connector compared a `repr`.
+
+**Left.** A rewind returns to the records of the latest evaluation, save or epoch's end before its target.
+
+**Test.** `test_a_callbacks_state_counts_each_step_once`.
+
+**Cost.** With such a callback, one synced write of the records in each step.
