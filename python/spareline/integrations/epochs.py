@@ -23,8 +23,10 @@ from spareline.errors import RestartRequired
 from spareline.heuristics import Check, host_locals
 from spareline.integrations.hooks import HookChecks, names_in
 from spareline.integrations.records import Records
+from spareline.integrations.start import Start
+from spareline.state.model import _TRAINABLE
 
-_UNFREEZING = {"requires_grad", "requires_grad_", "unfreeze"}
+_UNFREEZING = {"requires_grad=", "requires_grad_", "unfreeze"}
 
 
 class EpochStarts:
@@ -118,13 +120,15 @@ class EpochStarts:
 
 
 @contextmanager
-def trainable(model: nn.Module, optimizer: Optimizer, hooks: Iterable[object]) -> Iterator[None]:
+def trainable(
+    model: nn.Module, optimizer: Optimizer, hooks: Iterable[Any], start: Start
+) -> Iterator[None]:
     """For building the `Run`, which then has room for the gradients of what hooks unfreeze."""
-    may_unfreeze = any(not _UNFREEZING.isdisjoint(names_in(it, model)) for it in hooks)
     owned = (it for group in optimizer.param_groups for it in group["params"])
-    frozen = [
-        it for it in owned if may_unfreeze and it.is_floating_point() and not it.requires_grad
-    ]
+    frozen = [it for it in owned if it.dtype in _TRAINABLE and not it.requires_grad]
+    may_unfreeze = frozen and any(not _UNFREEZING.isdisjoint(names_in(it, model)) for it in hooks)
+    if not (may_unfreeze and start.may_choose("unfreezing")):
+        frozen = []
     for parameter in frozen:
         parameter.requires_grad_(True)
     try:

@@ -5,6 +5,7 @@ steps, so such a hook may observe the model but not change it. A hook that chang
 inside the commit instead, on every host, and what it changes is part of the run's state.
 """
 
+import dis
 import logging
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
@@ -86,7 +87,10 @@ def scripts_hooks(owners: Iterable[object], *names: str) -> list[Callable[..., A
 
 
 def names_in(hook: Any, model: nn.Module | None = None) -> set[str]:
-    """It follows the methods and functions that the hook names, except the frameworks' own."""
+    """It follows the methods and functions that the hook names, except the frameworks' own.
+
+    An attribute that is assigned to is also listed with a final "=".
+    """
     kinds, left = {type(getattr(hook, "__self__", None))}, [hook]
     kinds |= set(map(type, () if model is None else model.modules()))
     names: set[str] = set()
@@ -101,7 +105,8 @@ def names_in(hook: Any, model: nn.Module | None = None) -> set[str]:
 
 def _names_in_code(code: CodeType) -> set[str]:
     inner = (_names_in_code(it) for it in code.co_consts if isinstance(it, CodeType))
-    return set(code.co_names).union(*inner)
+    stores = (it for it in dis.get_instructions(code) if it.opname == "STORE_ATTR")
+    return {*code.co_names, *(f"{it.argval}=" for it in stores)}.union(*inner)
 
 
 def _is_frameworks(function: object) -> bool:

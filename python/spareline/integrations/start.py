@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from spareline.connection import host_name, setting
+from spareline.integrations.files import sync
 from spareline.parallel import replica_group
 
 _FIRST_SLOT = "g0r0"
@@ -81,6 +82,17 @@ class Start:
         while self._is_new_run and time.monotonic() < deadline and not path.exists():
             time.sleep(0.1)
         return path.exists()
+
+    def may_choose(self, name: str) -> bool:
+        """For a choice that holds for a whole run. False if the run has trained without it."""
+        if self.folder is None or (mark := self.folder / name).exists():
+            return True
+        if self.folder.with_name(f"spareline-{self._run_id}.records").exists():
+            return mark.exists()
+        self.folder.mkdir(parents=True, exist_ok=True)
+        mark.touch()
+        sync(mark)
+        return True
 
     def pass_on(self, is_main: bool) -> None:
         """The trainer that trains decides for all others in its process."""

@@ -41,6 +41,7 @@ from spareline.integrations.huggingface.arguments import check_prepared
 from spareline.integrations.huggingface.evaluation import SharedLoss
 from spareline.integrations.inputs import Inputs
 from spareline.integrations.records import Records, fingerprint
+from spareline.integrations.start import Start
 from spareline.integrations.step_ends import StepEnds
 from spareline.state.extras import Counters
 
@@ -76,7 +77,7 @@ class Loop:
         options: Mapping[str, Any],
         set_main: Callable[[bool], None],
         reporters: list[TrainerCallback],
-        store: str | None,
+        start: Start,
         *,
         began_as_main: bool,
     ) -> None:
@@ -126,7 +127,7 @@ class Loop:
             optimizer.register_step_post_hook(lambda *_: self._around_update(_OPTIMIZER_HOOKS[1]))
         limit = self._args.max_grad_norm
         state = {"lr_scheduler": trainer.lr_scheduler, "totals": self._totals}
-        with trainable(model, optimizer, scripts_hooks(callbacks, *_MAY_RUN_AT_COMMIT)):
+        with trainable(model, optimizer, scripts_hooks(callbacks, *_MAY_RUN_AT_COMMIT), start):
             self.run = Run(
                 model,
                 optimizer,
@@ -145,7 +146,7 @@ class Loop:
         settings = {f"trainer.{it}": partial(attrgetter(it), trainer) for it in _READ_ONCE}
         self._inputs = Inputs(self.run, self._data, settings)
         folder, device = self._args.output_dir, self._args.device
-        self.records = Records(self.run, self._totals, folder, store, device, self)
+        self.records = Records(self.run, self._totals, folder, start.store, device, self)
         self._epochs = EpochStarts(
             self.run,
             self._checks,
@@ -262,6 +263,7 @@ class Loop:
         self._seek(step - 1)
         self._trainer.control.should_training_stop = step == self._stops_at
         self._checks.accept_changes()
+        self._trainer.accelerator.sync_gradients = len(batches) == 1
         self._call("on_step_begin")
         self._checks.check("on_step_begin")
 
@@ -306,6 +308,7 @@ class Loop:
         with replaced(trainer.accelerator, "backward", weighted_backward):
             # In a balanced run, going through `given` seeds the generators for each micro-batch.
             for number, (batch, _) in enumerate(zip(batches, given, strict=False), 1):
+                trainer.accelerator.sync_gradients = number == len(batches)
                 loss += trainer.training_step(self._model, batch, at_least_one)
                 flos += float(trainer.floating_point_ops(batch))
                 trainer._track_num_input_tokens(batch)

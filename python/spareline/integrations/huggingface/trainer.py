@@ -149,7 +149,7 @@ class Trainer(transformers.Trainer):
             options,
             self._set_main,
             self._reporters,
-            self._start.store,
+            self._start,
             began_as_main=began_as_main,
         )
         try:

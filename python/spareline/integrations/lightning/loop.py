@@ -183,7 +183,7 @@ class Loop:
         clips_itself = overrides(self._module, LightningModule, "configure_gradient_clipping")
         owners = [self._module, *trainer.callbacks]
         hooks = scripts_hooks(owners, *_MAY_RUN_AT_COMMIT)
-        with trainable(self._module, trainer.optimizers[0], hooks):
+        with trainable(self._module, trainer.optimizers[0], hooks, start):
             self.run = Run(
                 self._module,
                 trainer.optimizers[0],
@@ -564,13 +564,12 @@ class Loop:
         loop = self._fit.epoch_loop
         ends_epoch = self._position.ends_epoch(step) and place.nth == self._data.accumulation - 1
         self._position.before_batch(step, place.nth)
-        with ExitStack() as changes:
+        with self._logs.in_microbatch(place), ExitStack() as changes:
             if self._losses:
                 optimization = loop.automatic_optimization
                 changes.enter_context(replaced(optimization, "_make_zero_grad_fn", lambda *_: None))
             if not place.is_own:
                 changes.enter_context(replaced(loop, "_should_accumulate", lambda: True))
-                changes.enter_context(self._logs.borrowing(is_first=place.nth == 0))
             loop.advance(_MicroBatches([batch], ends_epoch=ends_epoch))
 
     def stop_if_asked(self) -> None:

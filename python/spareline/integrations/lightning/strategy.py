@@ -16,6 +16,7 @@ from lightning.pytorch.trainer.states import TrainerFn
 from lightning.pytorch.utilities import rank_zero_only
 from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
+from torch.utils.data import DataLoader, IterableDataset
 
 from spareline import Run, init_process_group
 from spareline._native import own_folder
@@ -31,6 +32,11 @@ from spareline.integrations.lightning.start_hooks import share_statistics
 from spareline.integrations.lightning.support import can_rename, check_trainer, in_foreground
 from spareline.integrations.start import Start
 from spareline.parallel import replica_group
+from spareline.world import known_groups
+
+
+class _ForAllGroups(int):
+    """A limit that has been scaled."""
 
 
 class _Strategy(Strategy):
@@ -105,6 +111,7 @@ class _Strategy(Strategy):
     def process_dataloader(self, dataloader: object) -> object:
         trainer = self._trainer
         if not trainer.training:
+            self._scale_limit(dataloader)
             return dataloader
         if self._data is not None:
             raise refusal("there are several training loaders", "combine their datasets in one")
@@ -162,6 +169,19 @@ class _Strategy(Strategy):
         with self._changing_files(remove) as (loop, renames):
             if loop is not None:
                 loop.records.remove(str(filepath), None if renames else remove)
+
+    def _scale_limit(self, loader: object) -> None:
+        """Under DDP a number of batches is each rank's, if the ranks get different samples."""
+        trainer = self._trainer
+        name = "limit_test_batches" if trainer.testing else "limit_val_batches"
+        limit = getattr(trainer, name)
+        is_split = isinstance(loader, DataLoader) and not isinstance(
+            loader.dataset, IterableDataset
+        )
+        connector = trainer._accelerator_connector
+        is_split &= self._shuffles or connector.use_distributed_sampler
+        if is_split and type(limit) is int and not (trainer.predicting or trainer.fast_dev_run):
+            setattr(trainer, name, _ForAllGroups(limit * (known_groups() or 1)))
 
     def _save_outside_loop(self, path: str, write: Callable[[str], None]) -> None:
         is_distributed = getattr(self, "_save_distributed_checkpoint", False)
@@ -304,6 +324,13 @@ class SparelineModelParallelStrategy(_Strategy, ModelParallelStrategy):
     @property
     def num_processes(self) -> int:
         return self.world_size
+
+    def optimizer_state(self, optimizer: Any) -> dict[str, Any]:
+        """PyTorch would step an optimizer that has no state, which only a commit may do."""
+        if self._running_loop() is None:
+            return super().optimizer_state(optimizer)
+        with replaced(getattr(optimizer, "_optimizer", optimizer), "step", lambda **_: None):
+            return super().optimizer_state(optimizer)
 
     def set_world_ranks(self) -> None:
         """The run decides this host's rank, when it gives it a slot."""

@@ -1,15 +1,17 @@
 """Splits a validation's batches over the groups, if all that it logs can be added up.
 
 Every group runs the first batch, which shows what is logged. Means, sums and torchmetrics whose
-states are sums can be shared. With anything else, or with a hook of the script's that may expect
-all batches, every group validates on all of them.
+states are sums can be shared. With anything else, with a step that keeps more than it logs, or with
+a hook of the script's that may expect all batches, every group validates on all of them.
 """
 
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import islice
 from typing import Any
 
+import numpy as np
 import torch
 from lightning.pytorch import Callback, LightningModule
 from lightning.pytorch.callbacks import WeightAveraging
@@ -18,11 +20,14 @@ from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, Seque
 from torchmetrics import Metric
 from torchmetrics.utilities.data import dim_zero_sum
 
-from spareline import Run
-from spareline.integrations.hooks import overrides
+from spareline import Run, torch_compat
+from spareline.integrations.hooks import names_in, overrides
 from spareline.world import data_parallel_size
 
 _NUMBERS_MAX = 1000
+# A step that calls one of these may fill a file, which its first batch does not show.
+_WRITING = {"open", "write", "writerow", "writerows", "write_text", "save", "dump", "to_csv"}
+_LIGHTNINGS_OWN = frozenset(vars(LightningModule()))
 _LOADER_OPTIONS = (
     "num_workers",
     "collate_fn",
@@ -45,10 +50,17 @@ class SharedValidation:
 
     def step(self, batch: Any, batch_index: int, loader_index: int, iterator: object) -> None:
         """Takes the place of the loop's own. After the first batch, it may do all the others."""
+        loader = self._loader_to_split() if batch_index == 0 and iterator is None else None
+        before = {} if loader is None else dict(_marks(self._trainer.lightning_module))
         self._plain_step(batch, batch_index, loader_index, iterator)
-        is_first = batch_index == 0 and iterator is None
-        if is_first and (loader := self._loader_to_split()) and self._share(loader):
+        if loader is not None and not self._keeps_more(before) and self._share(loader):
             raise StopIteration
+
+    def _keeps_more(self, before: dict[tuple[int, str], object]) -> bool:
+        """Whether the batch has left something in the model that the groups would not add up."""
+        logged = {id(it.value) for it in self._logged().values()}
+        now = _marks(self._trainer.lightning_module)
+        return any(key[0] not in logged and before.get(key) != mark for key, mark in now)
 
     def _share(self, loader: Any) -> bool:
         if not (sums := self._sums()):
@@ -119,8 +131,31 @@ class SharedValidation:
             and type(loader.sampler) in (SequentialSampler, DistributedSampler)
             and getattr(loader.sampler, "num_replicas", 1) == ranks
             and not (others or _has_hooks(self._trainer))
+            and _WRITING.isdisjoint(names_in(self._trainer.lightning_module.validation_step))
         )
         return loader if can_split else None
+
+
+def _marks(model: LightningModule) -> Iterator[tuple[tuple[int, str], object]]:
+    """They change when a metric is updated, or when an attribute collects or counts."""
+    for module in model.modules():
+        if isinstance(module, Metric):
+            yield (id(module), ""), module.update_count
+    for name, value in vars(model).items():
+        if name not in _LIGHTNINGS_OWN:
+            yield (id(model), name), _mark(value)
+
+
+def _mark(value: object, depth: int = 2) -> object:
+    if isinstance(value, Metric):
+        return value.update_count
+    if isinstance(value, Tensor):
+        # Nothing counts the writes to a tensor that a validation has made.
+        return object() if value.is_inference() else (id(value), torch_compat.count_writes(value))
+    if isinstance(value, list | dict | set | deque):
+        items = islice(value.values() if isinstance(value, dict) else value, depth and _NUMBERS_MAX)
+        return len(value), [_mark(it, depth - 1) for it in items]
+    return repr(value) if isinstance(value, int | float | np.ndarray | np.generic) else None
 
 
 def _has_hooks(trainer: Any) -> bool:
