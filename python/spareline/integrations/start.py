@@ -102,7 +102,7 @@ class Start:
 
     def _wait_for_start_hooks(self) -> None:
         """If the main process dies in them, its successor must find a run without a step."""
-        if self.folder is None or not self._is_new_run or self._had_joined:
+        if self.folder is None or not self._is_new_run or replica_group.current() is not None:
             return
         begun, ended = self.folder / "start", self.folder / "started"
         if self.is_main:
