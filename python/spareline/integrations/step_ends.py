@@ -4,6 +4,8 @@ What they write on rank zero is lost if the main group dies in them. The group t
 step has usually called them already, so the second call must not count the step twice.
 """
 
+import dis
+import inspect
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, NamedTuple
@@ -63,6 +65,19 @@ class StepEnds:
             for each, items in lists:
                 each[:] = items
             end()
+
+
+def reads_none(hook: Callable[..., Any], arguments: tuple[Any, ...]) -> bool:
+    """Whether the hook uses a parameter that would get one of the `None`s in these arguments."""
+    given = inspect.signature(hook).bind(*arguments).arguments
+    lacking = {k for k, v in given.items() if any(it is None for it in _as_tuple(v))}
+    code = dis.get_instructions(inspect.unwrap(hook))
+    used = (it.argval for it in code if it.opcode in (*dis.haslocal, *dis.hasfree))
+    return any(not lacking.isdisjoint(_as_tuple(it)) for it in used)
+
+
+def _as_tuple(value: Any) -> tuple[Any, ...]:
+    return value if isinstance(value, tuple) else (value,)
 
 
 def _look(table: dict[str, Any]) -> dict[str, _Seen]:

@@ -54,7 +54,7 @@ from spareline.integrations.lightning.support import check_prepared
 from spareline.integrations.lightning.validation import SharedValidation
 from spareline.integrations.records import Records, fingerprint
 from spareline.integrations.start import Start
-from spareline.integrations.step_ends import StepEnds
+from spareline.integrations.step_ends import StepEnds, reads_none
 from spareline.state.extras import Counters
 from spareline.state.model import exclude_from_state
 
@@ -271,7 +271,7 @@ class Loop:
 
     def _save_after_batch(self, step: int) -> None:
         trainer = self._trainer
-        if not self.records.cover_latest_step:
+        if self._step_ends.owners and not self.records.cover_latest_step:
             self._end_batch_again()
         for callback in trainer.checkpoint_callbacks:
             callback._last_global_step_saved = step - 1
@@ -281,17 +281,16 @@ class Loop:
     def _end_batch_again(self) -> None:
         """A process that has not computed the step has neither its outputs nor its batch."""
         step, module = self.run.current_log_step, self._module
-        strategy = self._trainer.strategy
-        has_seen = self._step_ends.has_seen(step)
-        # A hook that fails for that reason would leave the other ranks in a collective.
-        if self.run.adapter.is_sharded and not strategy.reduce_boolean_decision(has_seen):
-            return
-        arguments = self._batch_end if has_seen else (None, None, self._fit.batch_idx)
+        is_sharded, has_seen = self.run.adapter.is_sharded, self._step_ends.has_seen(step)
+        has_seen = self._trainer.strategy.reduce_boolean_decision(has_seen)
+        last = self._batch_end if has_seen else (None, None, self._fit.batch_idx)
         with self._step_ends.repeating(step), replaced(module, "log", lambda *_, **__: None):
             for owner in self._step_ends.owners:
-                first = () if owner is module else (self._trainer, module)
-                with self._checks.forgiving():
-                    owner.on_train_batch_end(*first, *arguments)
+                arguments = last if owner is module else (self._trainer, module, *last)
+                # A hook that fails would leave the other ranks in a collective.
+                if has_seen or not (is_sharded and reads_none(owner.on_train_batch_end, arguments)):
+                    with self._checks.forgiving():
+                        owner.on_train_batch_end(*arguments)
 
     def _noting_batch_end(self, log_step: int) -> AbstractContextManager[None]:
         """Lightning calls the module's hook after those of the callbacks."""
