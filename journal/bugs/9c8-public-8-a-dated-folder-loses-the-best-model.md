@@ -6,7 +6,7 @@ Ids: 9c8-public-8. Found by the independent test that restaged public bug report
 
 **Cause.** Each process looked for the records in its own folder.
 
-**Fix.** The first main process notes its folder in the run's store, under `trainer-folders`. A process of the same command that finds no records in its own folder goes on in that one. Hugging Face's `output_dir` follows too.
+**Fix.** The first main process notes its folder in the run's store, under `trainer-notes`. A process of the same command that finds no records in its own folder goes on in that one. Hugging Face's `output_dir` follows too.
 
 **Rejected.** A fact that all hosts must share would refuse every script under Hydra, and strand a run whose folder has moved.
 

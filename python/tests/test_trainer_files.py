@@ -67,7 +67,7 @@ def test_a_new_process_saves_no_model_in_the_hooks_of_earlier_steps(stub, monkey
     def train() -> None:
         class Save(transformers.TrainerCallback):
             def on_evaluate(self, args, state, control, **_):
-                evaluated.append(state.global_step)
+                note(state.global_step)
 
             def on_train_begin(self, *_, **__):
                 trainer.save_model(tmp_path / "latest")
@@ -79,13 +79,14 @@ def test_a_new_process_saves_no_model_in_the_hooks_of_earlier_steps(stub, monkey
         (trainer := huggingface_script.build(huggingface, tmp_path, [Save()], **options)).train()
 
     evaluated: list[int] = []
+    note = evaluated.append  # A new process would get a list that the hook names.
     with stopping_after(monkeypatch, stub, 14):
         train()
     of_step_12 = head_in(tmp_path / "latest")
     assert not of_step_12.equal(huggingface_script.build_model().lm_head.weight)
     train()
     assert head_in(tmp_path / "latest").equal(of_step_12)
-    assert evaluated == [0, 5, 10, 0, 15, 16]
+    assert evaluated == [0, 5, 10, 15, 16]
 
 
 def test_a_process_that_has_left_the_run_saves_no_model(stub, monkeypatch, tmp_path):
@@ -238,9 +239,11 @@ def test_a_new_process_sees_the_first_evaluation_but_saves_nothing(stub, monkeyp
     options = {"max_steps": 4, "eval_on_start": True}
     with stopping_after(monkeypatch, stub, 2):
         huggingface_script.build(huggingface, tmp_path, [Baseline()], **options).train()
+    first = losses.pop()
+    shutil.rmtree(tmp_path / "baseline-1")
     huggingface_script.build(huggingface, tmp_path, [Baseline()], **options).train()
-    assert losses == [losses[0]] * 2
-    assert [it.name for it in tmp_path.glob("baseline-*")] == ["baseline-1"]
+    assert losses == [first]
+    assert not list(tmp_path.glob("baseline-*"))
 
 
 def test_a_new_main_process_keeps_what_rank_zero_opens(stub, monkeypatch, tmp_path):
@@ -325,6 +328,7 @@ def test_a_save_that_is_cut_off_leaves_the_earlier_model(stub, monkeypatch, tmp_
 def test_a_new_process_overwrites_no_weights_in_its_first_evaluation(stub, monkeypatch, tmp_path):
     class Save(transformers.TrainerCallback):
         def on_evaluate(self, args, state, control, **_):
+            self.cannot_be_passed_on = object()
             torch.save(step := torch.tensor(state.global_step), tmp_path / "best.pt")
             save_file({"step": step}, tmp_path / "best.safetensors")
 
@@ -347,3 +351,45 @@ def test_no_process_begins_a_run_until_a_main_one_has_ended_its_start_hooks(
     monkeypatch.setattr("spareline.integrations.start.time.sleep", restart)
     spare.let_main_join_first()
     assert len(successors) == 1
+
+
+def test_a_repeated_start_hook_keeps_only_its_log(stub, monkeypatch, tmp_path):
+    class Starting(lightning_script.Classifier):
+        def setup(self, stage):
+            self.factor = self.trainer.strategy.broadcast(0.5 * self.trainer.is_global_zero)
+
+        def on_train_start(self):
+            self.layers[2].bias.register_hook(lambda it: it * self.factor)
+            is_main = self.trainer.is_global_zero
+            self.file = (tmp_path / ("steps" if is_main else "dummy")).open("a", buffering=1)
+            if is_main:
+                self.examples = torch.ones(3)
+                torch.save(self.layers[2].bias, tmp_path / "initial.pt")
+
+        def training_step(self, *_):
+            return self.layers[2].bias.sum()
+
+        def on_train_batch_end(self, *_):
+            print(self.global_step, file=self.file)
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 1)
+
+    stub.is_owed = False
+    with stopping_after(monkeypatch, stub, 2):
+        lightning_script.fit(lightning(tmp_path, max_steps=6), Starting())
+    lightning_script.fit(lightning(tmp_path, max_steps=6), model := Starting())
+    torch.testing.assert_close(model.layers[2].bias, torch.load(tmp_path / "initial.pt") - 3)
+    assert (tmp_path / "steps").read_text().split() == list("123456")
+
+
+def test_a_repeated_on_train_begin_adds_no_second_forward_hook(stub, monkeypatch, tmp_path):
+    class Scale(transformers.TrainerCallback):
+        def on_train_begin(self, args, state, control, model, **_):
+            self.handle = model.lm_head.register_forward_hook(lambda *it: it[2] / 2)
+
+    with stopping_after(monkeypatch, stub, 2):
+        huggingface_script.build(huggingface, tmp_path, [Scale()], max_steps=4).train()
+    trainer = huggingface_script.build(huggingface, tmp_path, [scale := Scale()], max_steps=4)
+    trainer.train()
+    assert list(trainer.model.lm_head._forward_hooks) == [scale.handle.id]

@@ -3,6 +3,7 @@
 import os
 from contextlib import suppress
 from pathlib import Path
+from uuid import uuid4
 
 from spareline._native import sync_tree
 
@@ -12,6 +13,13 @@ def sync(path: str | Path) -> None:
     if "://" not in (local := str(path).removeprefix("file://")):
         with suppress(FileNotFoundError):
             sync_tree(Path(local).absolute())
+
+
+def replace(path: Path, content: bytes) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    (staged := path.with_name(uuid4().hex)).write_bytes(content)
+    sync(staged)
+    sync(staged.replace(path))
 
 
 def move(source: Path, target: Path) -> None:

@@ -1,7 +1,7 @@
 """Tells all processes of a run where its first main process has put the trainer's files.
 
 Each may have come to another name, by the time or by chance. Under DDP only rank 0's would count.
-The note lies where all of them look: in the run's store if that is a path, or else beside the
+The note lies where all of them look: in the run's store if that is a path, and beside the
 machine's hosts. Another command, or a copy of the run, has its own note.
 """
 
@@ -9,32 +9,34 @@ import os
 import zlib
 from contextlib import suppress
 from pathlib import Path
-from uuid import uuid4
 
 from spareline import job
 from spareline.connection import required
-from spareline.integrations.files import sync
+from spareline.integrations.files import replace
+
+
+def common_places(store: str | None) -> list[Path]:
+    """A store that is not mounted is left out, so that no empty one appears in its place."""
+    paths = (store or "").removeprefix("file://"), os.path.abspath(required("DIR"))
+    found = (Path(it).resolve() for it in paths if os.path.isabs(it) and os.path.isdir(it))
+    return [it / "trainer-notes" for it in found]
 
 
 class FirstFolder:
     def __init__(self, store: str | None) -> None:
-        path = (store or "").removeprefix("file://")
-        self._place = Path(path if os.path.isabs(path) else required("DIR")).resolve()
+        self._store = store
 
     def read(self, run_id: str | None) -> Path | None:
-        with suppress(OSError):  # Training goes on while the store is down.
-            return Path(self._note(run_id).read_text())
+        for note in self._notes(run_id):
+            with suppress(OSError):  # Training goes on while the store is down.
+                return Path(note.read_text())
         return None
 
     def write(self, run_id: str | None, folder: Path) -> None:
-        if self.read(run_id) != folder:
-            note = self._note(run_id)
+        for note in self._notes(run_id):
             with suppress(OSError):
-                note.parent.mkdir(parents=True, exist_ok=True)
-                (staged := note.with_suffix(f".{uuid4().hex}")).write_text(str(folder))
-                sync(staged)
-                sync(staged.replace(note))
+                replace(note, bytes(folder))
 
-    def _note(self, run_id: str | None) -> Path:
-        name = f"{run_id}-{job.command_digest():x}-{zlib.crc32(bytes(self._place)):x}"
-        return self._place / "trainer-folders" / name
+    def _notes(self, run_id: str | None) -> list[Path]:
+        name = f"{run_id}/folder-{job.command_digest():x}"
+        return [it / f"{name}-{zlib.crc32(bytes(it)):x}" for it in common_places(self._store)]

@@ -82,14 +82,14 @@ def overrides(owner: object, base: type, hook: str) -> bool:
 
 def scripts_hooks(owners: Iterable[object], *names: str) -> list[Callable[..., Any]]:
     """The hooks of these names, except the frameworks' own."""
-    hooks = (getattr(owner, name) for owner in owners for name in names)
+    hooks = (getattr(it, name) for it in owners for name in names if hasattr(it, name))
     return [it for it in hooks if not _is_frameworks(it)]
 
 
 def names_in(hook: Any, model: nn.Module | None = None) -> set[str]:
     """It follows the methods and functions that the hook names, except the frameworks' own.
 
-    An attribute that is assigned to is also listed with a final "=".
+    An attribute or a global that is assigned to is also listed with a final "=".
     """
     kinds, left = {type(getattr(hook, "__self__", None))}, [hook]
     kinds |= set(map(type, () if model is None else model.modules()))
@@ -105,7 +105,9 @@ def names_in(hook: Any, model: nn.Module | None = None) -> set[str]:
 
 def _names_in_code(code: CodeType) -> set[str]:
     inner = (_names_in_code(it) for it in code.co_consts if isinstance(it, CodeType))
-    stores = (it for it in dis.get_instructions(code) if it.opname == "STORE_ATTR")
+    stores = (
+        it for it in dis.get_instructions(code) if it.opname in ("STORE_ATTR", "STORE_GLOBAL")
+    )
     return {*code.co_names, *(f"{it.argval}=" for it in stores)}.union(*inner)
 
 

@@ -38,14 +38,13 @@ from typing import Any, NamedTuple, Protocol
 from uuid import uuid4
 
 import fsspec
-import safetensors.torch
 import torch
 import torch.distributed as dist
-from torch import Tensor
 
 from spareline import Run, tree
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.branch import Branch
+from spareline.integrations.encoding import decode, encode, fingerprint
 from spareline.integrations.files import move, sync
 from spareline.integrations.first_folder import FirstFolder
 
@@ -276,7 +275,7 @@ class Records:
         if not path.exists():
             # Of several folders that are renamed to one name, only the first gets there.
             (staged := path.with_name(uuid4().hex)).mkdir(parents=True)
-            (staged / "values").write_bytes(_encode(own, {}))
+            (staged / "values").write_bytes(encode(own, {}))
             sync(staged)
             try:
                 sync(staged.rename(path))
@@ -448,7 +447,7 @@ class Records:
                 with self.observing():
                     if content != b"no note":
                         self._has_note = True
-                        self._keeper.resume(**self._decode(content)[1])
+                        self._keeper.resume(**decode(content, self._device)[1])
                     elif place is not None:
                         self._keeper.resume(None, place)
         finally:
@@ -498,7 +497,7 @@ class Records:
                     self._path,
                 )
             return
-        header, values = self._decode(content)
+        header, values = decode(content, self._device)
         self._recorded = int(header["step"])
         self._files = [_File(*it) for it in json.loads(header.get("files", "[]"))]
         is_earlier = "updates" in header and self._recorded < self._latest
@@ -539,7 +538,7 @@ class Records:
 
     def _values_in(self, path: Path) -> dict[str, Any]:
         with suppress(FileNotFoundError):
-            return self._decode(path.read_bytes())[1]
+            return decode(path.read_bytes(), self._device)[1]
         return {}
 
     def _rewind(self, values: dict[str, Any], old: Branch, *, is_lost: bool) -> None:
@@ -578,7 +577,7 @@ class Records:
             return kept[max(ours)].read_bytes() if ours else b""
 
         content = self._from_rank_0(find)
-        return self._decode(content)[1] if content else {}
+        return decode(content, self._device)[1] if content else {}
 
     def _at_start(self) -> tuple[dict[str, Any], list[_File]]:
         """The records and the files of step 0: those of a continued run, if it had this folder."""
@@ -588,7 +587,7 @@ class Records:
         path, last = self._folder / f"spareline-{origin['run']}.records", origin["log_step"]
         if not (content := self._from_rank_0(lambda: path.read_bytes() if path.exists() else b"")):
             return initial, []
-        header, values = self._decode(content)
+        header, values = decode(content, self._device)
         branch, step = Branch.of(origin["counters"], last), int(header["step"])
         if step > last or not branch.has(int(header.get("updates", step)), step):
             folder = self._folder / f"_spareline-{origin['run']}"
@@ -680,20 +679,11 @@ class Records:
     def _replace(self, path: Path, values: dict[str, Any], header: dict[str, Any]) -> None:
         assert self._claim is not None
         with (staged := self._claim / "records").open("wb") as file:
-            file.write(_encode(values, header))
+            file.write(encode(values, header))
             file.flush()
             os.fsync(file.fileno())
         staged.replace(path)
         sync(path)
-
-    def _decode(self, content: bytes) -> tuple[dict[str, str], dict[str, Any]]:
-        header = json.loads(content[8 : 8 + int.from_bytes(content[:8], "little")])["__metadata__"]
-        tensors = safetensors.torch.load(content)
-
-        def restore(name: str, on_cpu: bool) -> Tensor:
-            return tensors[name].to("cpu" if on_cpu else self._device)
-
-        return header, tree.decode(json.loads(header["values"]), restore)
 
     @property
     def _path(self) -> Path:
@@ -741,23 +731,6 @@ class Records:
         data = torch.frombuffer(bytearray(content.ljust(length)), dtype=torch.uint8).to(device)
         dist.broadcast(data, 0)
         return data.cpu().numpy().tobytes()
-
-
-def fingerprint(values: object) -> str:
-    """Unlike a `repr`, it has all digits of all tensors."""
-    tensors: dict[str, Tensor] = {}
-    plain = tree.encode(values, "records", tensors)
-    return f"{plain} {tensors and hash(safetensors.torch.save(_on_cpu(tensors)))}"
-
-
-def _encode(values: dict[str, Any], header: dict[str, Any]) -> bytes:
-    tensors: dict[str, Tensor] = {}
-    header = header | {"values": tree.encode(values, "records", tensors)}
-    return safetensors.torch.save(_on_cpu(tensors), {k: json.dumps(header[k]) for k in header})
-
-
-def _on_cpu(tensors: dict[str, Tensor]) -> dict[str, Tensor]:
-    return {k: v.detach().to("cpu", copy=True).contiguous() for k, v in tensors.items()}
 
 
 def has_records(folder: Path) -> bool:

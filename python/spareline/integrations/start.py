@@ -13,12 +13,15 @@ import os
 import subprocess
 import sys
 import time
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from spareline import job
 from spareline.connection import host_name, setting
-from spareline.integrations.files import sync
+from spareline.integrations.files import replace, sync
+from spareline.integrations.first_folder import common_places
 from spareline.parallel import replica_group
 
 _FIRST_SLOT = "g0r0"
@@ -28,6 +31,8 @@ _STATUS_WAIT_S = 120
 _HEAD_START_S = 30
 # Without a launcher, a main process that has died in its start hooks has no successor.
 _RESTART_S = 120
+# The processes that wait must still start within `init_max_s`.
+_START_HOOKS_S = 600
 
 _log = logging.getLogger(__name__)
 #: Whether this process is the main one, by the coordinators of the run that it has trained in.
@@ -41,7 +46,8 @@ class Start:
         #: Where the run keeps its checkpoints.
         self.store: str | None = None
         self._run_id: str | None = None
-        self._is_new_run = False
+        self._is_new_run = self._has_given_up = False
+        self._notes: Counter[str] = Counter()
         self._is_candidate, self._has_lost = True, False
         self._coordinators, self._has_trained = setting("COORDINATORS"), False
         if not self._follows_another():
@@ -65,6 +71,8 @@ class Start:
             self._ask()
         if self.is_main and not _lock_until_exit(self.folder / "start"):
             self._is_candidate, self._has_lost = False, True
+        if self._is_candidate:
+            self.write("elected", b"")
         if self._is_candidate and not self._had_joined and setting("COORDINATORS"):
             # It has opened the logs, so it should stay the main process.
             os.environ["SPARELINE_SLOT"] = _FIRST_SLOT
@@ -100,19 +108,55 @@ class Start:
         if self._coordinators is not None:
             _verdicts[self._coordinators] = is_main
 
-    def _wait_for_start_hooks(self) -> None:
-        """If the main process dies in them, its successor must find a run without a step."""
-        if self.folder is None or not self._is_new_run or replica_group.current() is not None:
-            return
-        begun, ended = self.folder / "start", self.folder / "started"
-        if self.is_main:
-            with suppress(FileNotFoundError):  # A hook has emptied the trainer's folder.
-                ended.touch()
-        deadline = time.monotonic() + _RESTART_S
-        while begun.exists() and not ended.exists() and time.monotonic() < deadline:
-            if any(self.folder.glob("claim-*")):
-                return
+    def next_note(self, kind: str) -> str:
+        """All processes run the same script, so their notes of one kind come in the same order."""
+        self._notes[kind] += 1
+        return f"{kind}-{self._notes[kind]}"
+
+    def write(self, note: str, content: bytes) -> None:
+        """For the main process. The others may name another folder, or lack the store."""
+        for place in self._places():
+            with suppress(OSError):
+                replace(place / f"{note}-{job.command_digest():x}", content)
+
+    def read(self, note: str) -> bytes | None:
+        """A note from another command counts only if the run has trained since."""
+        name = f"{note}-{job.command_digest():x}" if self._is_new_run else f"{note}-*"
+        for place in self._places():
+            with suppress(OSError, ValueError):
+                return max(place.glob(name), key=os.path.getmtime).read_bytes()
+        return None
+
+    def await_note(self, note: str) -> bytes | None:
+        """A new run waits while the main process is at work, or may be restarting."""
+        assert self.folder is not None
+        began = seen = time.monotonic()
+        while (content := self.read(note)) is None and self._is_new_run:
+            now, lock = time.monotonic(), self.folder / "start"
+            seen = now if _is_locked(lock) else seen
+            patience = _HEAD_START_S if self.read("elected") is None else _RESTART_S
+            is_late = now > min(seen + patience, began + _START_HOOKS_S)
+            if is_late or self._has_given_up or any(self.folder.glob("claim-*")):
+                self._has_given_up = True
+                return self.read(note)
             time.sleep(0.1)
+        return content
+
+    def _places(self) -> list[Path]:
+        if self.folder is None:
+            return []
+        return [
+            self.folder / "notes",
+            *(it / str(self._run_id) for it in common_places(self.store)),
+        ]
+
+    def _wait_for_start_hooks(self) -> None:
+        """The run must have no step until the main process, or its successor, has ended them."""
+        if self.folder is not None and self._is_new_run and replica_group.current() is None:
+            if self.is_main:
+                self.write("started", b"")
+            else:
+                self.await_note("started")
 
     def _follows_another(self) -> bool:
         return self._coordinators in _verdicts and not self._has_trained
@@ -150,6 +194,15 @@ def _status() -> dict[str, Any]:
         time.sleep(0.2)
     _log.warning("no leader has answered, so this process saves and logs nothing until it trains")
     return {}
+
+
+def _is_locked(path: Path) -> bool:
+    try:
+        with path.open("r+b") as file:
+            os.lockf(file.fileno(), os.F_TEST, 0)
+    except OSError as error:
+        return isinstance(error, BlockingIOError | PermissionError)
+    return False
 
 
 def _lock_until_exit(path: Path) -> bool:

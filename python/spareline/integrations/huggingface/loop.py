@@ -27,6 +27,7 @@ from spareline import Commit, Run
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.branch import note_rewind
+from spareline.integrations.encoding import fingerprint
 from spareline.integrations.epochs import EpochStarts, trainable
 from spareline.integrations.hooks import (
     HookChecks,
@@ -40,7 +41,8 @@ from spareline.integrations.hooks import (
 from spareline.integrations.huggingface.arguments import check_prepared
 from spareline.integrations.huggingface.evaluation import SharedLoss
 from spareline.integrations.inputs import Inputs
-from spareline.integrations.records import Records, fingerprint
+from spareline.integrations.records import Records
+from spareline.integrations.repeats import keeping_files, undoing_changes
 from spareline.integrations.start import Start
 from spareline.integrations.step_ends import StepEnds
 from spareline.state.extras import Counters
@@ -501,7 +503,8 @@ class Loop:
         with (
             self.run.evaluating(),
             self._inputs.loading(),
-            nullcontext() if are_known else self.run.adapter.undoing_changes(),
+            nullcontext() if are_known else undoing_changes(self.run, self._model, callbacks),
+            keeping_files(self._trainer.model),
             replaced(self, "_hook_saves", False),
             # The other ranks are not there to gather the weights.
             replaced(self._trainer, "save_model", lambda *_, **__: None),

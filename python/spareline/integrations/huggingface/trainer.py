@@ -1,7 +1,6 @@
 """The Hugging Face `Trainer`, with Spareline's loop in place of its own."""
 
 import logging
-import os
 from contextlib import AbstractContextManager, ExitStack
 from copy import copy
 from functools import partial, wraps
@@ -9,18 +8,18 @@ from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
-import safetensors.torch
-import torch
 import transformers
 
 from spareline import Run
 from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
-from spareline.integrations.hooks import deferring, replaced
+from spareline.integrations.hooks import deferring, replaced, scripts_hooks
 from spareline.integrations.huggingface.arguments import check_arguments, check_overrides
 from spareline.integrations.huggingface.checkpoints import replace_model, saving_through
+from spareline.integrations.huggingface.early_hooks import EarlyHooks
 from spareline.integrations.huggingface.loop import Loop
 from spareline.integrations.records import has_records
+from spareline.integrations.repeats import keeping_files
 from spareline.integrations.start import Start
 from spareline.world import data_parallel_size
 
@@ -164,23 +163,23 @@ class Trainer(transformers.Trainer):
         self.control.should_training_stop = True
 
     def _call_event(self, hook: str, args: Any, state: Any, control: Any, **kwargs: Any) -> Any:
-        """Before the loop all processes call the script's hooks: a pass may read what they set."""
         handler: Any = self.callback_handler
-        with ExitStack() as muted:
+        with ExitStack() as around:
             if self._loop is None:
                 self._show_who_is_main()
-                # A sharded model may be saved with collectives, which a new rank must repeat.
-                is_muted = args.world_size == 1 and not self.state.is_world_process_zero
-                if is_muted and hook in _MAIN_GROUP_HOOKS:
-                    own = [it for it in handler.callbacks if not _is_reporter(it)]
-                    handler = copy(handler)
-                    handler.callbacks = own
-                    muted.enter_context(_keeping_files(torch, "save", "f"))
-                    muted.enter_context(
-                        _keeping_files(safetensors.torch, "serialize_file", "filename")
-                    )
-                    if hasattr(kind := type(self.model), "save_pretrained"):
-                        muted.enter_context(patch.object(kind, "save_pretrained"))
+            # A sharded model may be saved with collectives, which a new rank must repeat.
+            if self._loop is None and hook in _MAIN_GROUP_HOOKS and args.world_size == 1:
+                assert self._start is not None
+                handler, hooks = copy(handler), scripts_hooks(handler.callbacks, hook)
+                early = EarlyHooks(self, self._start, hook, hooks)
+                if self.state.is_world_process_zero:
+                    around.enter_context(early.noting())
+                else:
+                    called = [it for it in handler.callbacks if not _is_reporter(it)]
+                    if early.follow():
+                        called = [it for it in called if not scripts_hooks([it], hook)]
+                    handler.callbacks = called
+                    around.enter_context(keeping_files(handler.model))
             return type(handler).call_event(handler, hook, args, state, control, **kwargs)
 
     def _may_save(self) -> bool:
@@ -225,19 +224,6 @@ class Trainer(transformers.Trainer):
 
     def _data_parallel_ranks(self) -> int:
         return int(self.args.world_size // self.get_tp_size())
-
-
-def _keeping_files(module: object, name: str, keyword: str) -> AbstractContextManager[object]:
-    """This function, whose second argument is a path, then replaces no file that has contents."""
-    plain = getattr(module, name)
-
-    def save(*args: Any, **kwargs: Any) -> None:
-        path: Any = args[1] if len(args) > 1 else kwargs.get(keyword)
-        exists = isinstance(path, str | os.PathLike) and os.path.isfile(path)
-        if not (exists and os.path.getsize(path)):
-            plain(*args, **kwargs)
-
-    return patch.object(module, name, save)
 
 
 def _is_reporter(callback: object) -> bool:

@@ -33,6 +33,7 @@ from spareline.data.microbatches import Place, by_place
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.branch import note_rewind
+from spareline.integrations.encoding import fingerprint
 from spareline.integrations.epochs import EpochStarts, trainable
 from spareline.integrations.hooks import (
     HookChecks,
@@ -52,7 +53,7 @@ from spareline.integrations.lightning.position import Position
 from spareline.integrations.lightning.start_hooks import StartHooks
 from spareline.integrations.lightning.support import check_prepared
 from spareline.integrations.lightning.validation import SharedValidation
-from spareline.integrations.records import Records, fingerprint
+from spareline.integrations.records import Records
 from spareline.integrations.start import Start
 from spareline.integrations.step_ends import StepEnds, reads_none
 from spareline.state.extras import Counters
@@ -70,6 +71,7 @@ _IN_A_PASS = (
     "backward",
     "on_after_backward",
 )
+_IN_AN_UPDATE = ("on_before_optimizer_step", "configure_gradient_clipping", "lr_scheduler_step")
 _READ_ONCE = (
     "train_dataloader",
     "accumulate_grad_batches",
@@ -183,7 +185,17 @@ class Loop:
         clips_itself = overrides(self._module, LightningModule, "configure_gradient_clipping")
         owners = [self._module, *trainer.callbacks]
         hooks = scripts_hooks(owners, *_MAY_RUN_AT_COMMIT)
-        with trainable(self._module, trainer.optimizers[0], hooks, start):
+        trains = scripts_hooks(owners, *_IN_A_PASS, *_IN_AN_UPDATE, "on_train_epoch_start")
+        trains += [
+            getattr(it, name)
+            for it in owners
+            for name in _MAY_RUN_AT_COMMIT
+            if runs_at_commit(it, name)
+        ]
+        with (
+            trainable(self._module, trainer.optimizers[0], hooks, start),
+            self._start_hooks.hiding_own_tensors(start, trains),
+        ):
             self.run = Run(
                 self._module,
                 trainer.optimizers[0],

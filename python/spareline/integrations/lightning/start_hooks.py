@@ -1,21 +1,26 @@
 """Gives other processes what the start hooks have done only on rank zero."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
+from pathlib import Path
 from typing import Any
-from uuid import uuid4
 
+import torch
 from lightning.pytorch import Callback, LightningModule
 from safetensors.torch import load, save
+from torch import Tensor, nn
 
 from spareline import Run
-from spareline.integrations.files import sync
-from spareline.integrations.hooks import names_in, overrides
+from spareline.heuristics import Check
+from spareline.integrations.encoding import decode, encode
+from spareline.integrations.files import replace
+from spareline.integrations.hooks import names_in, overrides, scripts_hooks
+from spareline.integrations.repeats import keeping_files, undoing_changes
 from spareline.integrations.start import Start
-from spareline.state.attributes import OF_EVERY_MODULE
 
 _START_HOOKS = ("on_fit_start", "on_train_start")
+_LOGGING = ("write", "writerow", "add_scalar", "log")
 _RANKS = {"is_global_zero", "global_rank", "rank_zero_only"}
 
 
@@ -40,23 +45,61 @@ class StartHooks:
 
     @contextmanager
     def undoing_changes(self, run: Run) -> Iterator[None]:
-        """An attribute that has had no value in this process is rank zero's own, and stays."""
-        known = self._set_at_first | set(self._attributes())
-        tables = (vars(it).get(name) for it in self._module.modules() for name in OF_EVERY_MODULE)
-        structure = [(it, dict(it)) for it in tables if isinstance(it, dict)]
-        with run.adapter.undoing_changes():
-            try:
-                yield
-                opened = {k: v for k, v in self._attributes().items() if k not in known}
-            finally:
-                for table, before in structure:
-                    if list(map(id, table.values())) != list(map(id, before.values())):
-                        table.clear()
-                        table.update(before)
+        """A log stays open. So does an attribute that has had no value in this process."""
+        before = self._attributes()
+        known = self._set_at_first | set(before)
+        with (
+            undoing_changes(run, self._module, self._trainer.callbacks),
+            keeping_files(self._module),
+        ):
+            yield
+            now = self._attributes().items()
+            opened = {k: v for k, v in now if k not in known or _is_log(v, before.get(k))}
         vars(self._module).update(opened)
+
+    @contextmanager
+    def hiding_own_tensors(self, start: Start, trains: Iterable[Any]) -> Iterator[None]:
+        """For building the `Run`, whose hosts then do not compare what only rank zero may keep.
+
+        That is a tensor from a start hook which asks for the rank, unless `trains` names it.
+        """
+        module = self._module
+        hooks = scripts_hooks([module, *self._trainer.callbacks], "setup", *_START_HOOKS)
+        assigned = set[str]().union(*map(names_in, filter(_asks_rank, hooks)))
+        own = {
+            k: v for k, v in vars(module).items() if isinstance(v, Tensor) and f"{k}=" in assigned
+        }
+        for code in [*trains, *scripts_hooks(module.modules(), "forward")] if own else ():
+            own = {name: own[name] for name in own.keys() - names_in(code, module)}
+        if own and start.may_choose("own-tensors"):
+            for name in own:
+                del vars(module)[name]
+        try:
+            yield
+        finally:
+            vars(module).update(own)
 
     def _attributes(self) -> dict[str, Any]:
         return {name: it for name, it in vars(self._module).items() if it is not None}
+
+
+def from_rank_zero(start: Start, caller: str, value: Any, device: torch.device) -> Any:
+    """A `broadcast` before training. A process that starts days later gets the same value."""
+    note = start.next_note(f"broadcast-{caller}")
+    if not start.may_choose("broadcasting"):
+        return value
+    if start.is_main and start.read(note) is None:
+        named = {"path": str(value)} if isinstance(value, Path) else {"broadcast": value}
+        start.write(note, encode(named, {}))
+        return value
+    if (content := start.await_note(note)) is None:
+        Check.SAME_ON_ALL_HOSTS.refuse(
+            "a hook calls strategy.broadcast() before training, but rank zero has left no value",
+            "compute the value in every process, and remove the call",
+        )
+        return value
+    found = decode(content, device)[1]
+    return Path(found["path"]) if "path" in found else found["broadcast"]
 
 
 def share_statistics(trainer: Any, start: Start) -> None:
@@ -75,14 +118,17 @@ def share_statistics(trainer: Any, start: Start) -> None:
         return
     path = start.folder / "statistics"
     if start.is_main:
-        staged = path.with_suffix(f".{uuid4().hex}")
-        staged.write_bytes(save({name: it.to("cpu", copy=True) for name, it in buffers.items()}))
-        sync(str(staged))
-        sync(str(staged.replace(path)))
+        replace(path, save({name: it.to("cpu", copy=True) for name, it in buffers.items()}))
     elif start.wait_for(path):
         for name, saved in load(path.read_bytes()).items():
             if name in buffers and buffers[name].shape == saved.shape:
                 buffers[name].copy_(saved)
+
+
+def _is_log(value: object, before: object) -> bool:
+    """The other ranks may have got a dummy in its place."""
+    is_plain = value is before or isinstance(value, Tensor | nn.Module)
+    return not is_plain and any(hasattr(type(value), it) for it in _LOGGING)
 
 
 def _asks_rank(hook: Any) -> bool:

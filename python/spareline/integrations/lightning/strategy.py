@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
@@ -28,7 +29,7 @@ from spareline.integrations.hooks import replaced
 from spareline.integrations.lightning import logs
 from spareline.integrations.lightning.folders import Folders
 from spareline.integrations.lightning.loop import Loop
-from spareline.integrations.lightning.start_hooks import share_statistics
+from spareline.integrations.lightning.start_hooks import from_rank_zero, share_statistics
 from spareline.integrations.lightning.support import can_rename, check_trainer, in_foreground
 from spareline.integrations.start import Start
 from spareline.parallel import replica_group
@@ -56,6 +57,7 @@ class _Strategy(Strategy):
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self._start = Start()
+        self._preparing_data = ExitStack()
         #: The start hooks' distributed checkpoints. A new rank must repeat the collectives of its
         #: group's set-up, so one group cannot write them alone until it has its first batch.
         self._early_saves: list[tuple[str, Callable[[str], None]]] = []
@@ -107,6 +109,29 @@ class _Strategy(Strategy):
         """After an exception, the loggers have flushed by now."""
         self._show_rank(self.is_global_zero)
         super().teardown()
+
+    def barrier(self, *args: Any, **kwargs: Any) -> None:
+        self._preparing_data.close()  # Lightning calls this right after `prepare_data`.
+        if self._is_for_all_groups():
+            note = self._start.next_note("barrier")
+            if self._start.is_main:
+                self._start.write(note, b"")
+            else:
+                self._start.await_note(note)
+        super().barrier(*args, **kwargs)  # type: ignore[safe-super]
+
+    def broadcast(self, obj: Any, src: int = 0) -> Any:
+        if src == 0 and self._is_for_all_groups():
+            obj = from_rank_zero(
+                self._start, sys._getframe(1).f_code.co_qualname, obj, self.root_device
+            )
+        return super().broadcast(obj, src)  # type: ignore[safe-super]
+
+    def _is_for_all_groups(self) -> bool:
+        """Whether the script itself has called that collective, and before training."""
+        caller = sys._getframe(2).f_globals.get("__name__", "")
+        is_early = self._loop is None and self._start.folder is not None
+        return is_early and self._group_rank() == 0 and not caller.startswith("lightning.")
 
     def process_dataloader(self, dataloader: object) -> object:
         trainer = self._trainer
@@ -274,7 +299,6 @@ class SparelineStrategy(_Strategy, SingleDeviceStrategy):
 
     def __init__(self) -> None:
         super().__init__()
-        self._preparing_data = ExitStack()
         self._show_rank(self.is_global_zero)
 
     def setup_environment(self) -> None:
@@ -289,10 +313,6 @@ class SparelineStrategy(_Strategy, SingleDeviceStrategy):
             folder = own_folder(host_folder().parent)
             lock = self._preparing_data.enter_context((folder / "prepare_data.lock").open("a"))
             fcntl.flock(lock, fcntl.LOCK_EX)
-
-    def barrier(self, *_: Any, **__: Any) -> None:
-        """Lightning calls this right after `prepare_data`."""
-        self._preparing_data.close()
 
     def _show_rank(self, is_main: bool) -> None:
         super()._show_rank(is_main)

@@ -1,0 +1,15 @@
+# A new worker deletes the best model
+
+Ids: 79c-scripts-10. Found by the independent test of users' scripts.
+
+**How it showed.** With `eval_on_start`, a restarted worker's `on_evaluate` removed the best model's folder. Its save was then muted.
+
+**Cause.** Every process called that hook before training, since a pass may read what it sets.
+
+**Fix.** Only the main process calls it, and notes which of the variables and attributes that the hook names have changed. The others take those values.
+
+**Left.** They still call the hook, with its saves muted, if such a value cannot be saved or if there is no note, as in a run `--from-store`. A sharded model's ranks always call it.
+
+**Tests.** `test_a_new_process_saves_no_model_in_the_hooks_of_earlier_steps` again forbids the call, and `test_a_new_process_sees_the_first_evaluation_but_saves_nothing` asks for the value.
+
+**Cost.** The other processes of a new run wait for the main one's first evaluation.
