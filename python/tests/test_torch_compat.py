@@ -17,10 +17,10 @@ PACKAGE = Path(spareline.__file__).parent
 PROJECT = Path(__file__).parents[2]
 COMPAT = Path(torch_compat.__file__)
 _PRIVATE = re.compile(r"_[A-Za-z]\w*")
-# Those of Python, libstdc++ and Hugging Face's datasets, and parts of the names of our tensors.
+# Those of Python, libstdc++, Lightning and Hugging Face's datasets, and parts of tensors' names.
 _NOT_PYTORCHS = {"_getframe", "_replace", "_ZSt13set_terminatePFvvE", "_distributed"}
 _NOT_PYTORCHS |= {"_ex_iterable", "_BaseExamplesIterable", "_prepare_ex_iterable_for_iteration"}
-_NOT_PYTORCHS |= {"_model_part_", "_extra_state", "_current_frames", "_steps"}
+_NOT_PYTORCHS |= {"_model_part_", "_extra_state", "_current_frames", "_steps", "_hparams"}
 _NOT_PYTORCHS |= {"_signal", "_fields", "_make", "_asdict", "_handle", "_start_method", "_exit"}
 _NOT_PYTORCHS |= {"_get_default_tempdir"}
 
