@@ -19,6 +19,7 @@ from spareline.parallel import topology
 from spareline.parallel.backends import REVOKES_NCCL, is_out_of_memory
 from spareline.parallel.connections import identify
 from spareline.parallel.replica_group import ReplicaGroup
+from spareline.parallel.tokens import token_places
 from spareline.parallel.topology import DataParallel, Topology
 from spareline.state.extras import entry_path
 from spareline.state.state import State
@@ -45,6 +46,7 @@ class Sharding:
         state: State,
         data_parallel: DataParallel | None,
         collective_update: bool,
+        context_parallel: DataParallel | None,
     ) -> None:
         self.group = group
         self._model, self._state, self._data_parallel = model, state, data_parallel
@@ -56,6 +58,9 @@ class Sharding:
         self.data = topology.DataRank(0, 1)
         #: Whether `data` comes from FSDP2's mesh alone, which the first pass must then bear out.
         self._is_data_inferred = False
+        self._context = None if context_parallel is None else topology.rank_among(context_parallel)
+        #: Whether the script has called `run.evaluate`.
+        self.evaluates = False
         self._traffic = topology.Traffic(model)
         self.topology = Topology(replicas=[], first_index=0, rng_stream=0)
         #: Whether the optimizer or `on_step` communicates, so that all ranks must update together.
@@ -88,9 +93,11 @@ class Sharding:
 
     def token_place(self) -> list[int]:
         """The same on the ranks that compute on the same tokens."""
-        return [self.data.rank, topology.fsdp_rank(self._model).rank]
+        return [self.data.rank, topology.fsdp_rank(self._model).rank, self.topology.context_rank]
 
-    def compare_ranks(self, ours: Any) -> tuple[list[Any], list[int]]:
+    def compare_ranks(
+        self, ours: Any, loss: float | None, stats: list[str]
+    ) -> tuple[list[Any], list[int]]:
         """Ends the first warm-up pass, while the parameters still have its gradients.
 
         Returns every rank's `ours`, and the ranks that compute on the same tokens as this one.
@@ -98,14 +105,20 @@ class Sharding:
         self.group.router.observer = None
         if self._is_data_inferred:
             self._traffic.check_own_batches()
-        tokens, traffic = self.token_place(), self._traffic.describe()
+        traffic = self._traffic.describe()
         part = Topology.describe(self._state.parameters, self.data, self._seed, traffic)
+        part |= {
+            "place": self.token_place()[:2],
+            "context_rank": self._context and self._context.rank,
+        }
+        part |= {"loss": loss, "stats": stats, "evaluates": self.evaluates}
         saved = [*self._state.buffers.places, *map(entry_path, self._state.extras.read())]
-        gathered = self.group.gather([part, tokens, ours, saved])
-        parts, all_tokens, theirs, all_saved = zip(*gathered, strict=True)
+        parts, theirs, all_saved = zip(*self.group.gather([part, ours, saved]), strict=True)
         elsewhere = sorted(set().union(*all_saved).difference(saved))
-        self._adopt(replace(Topology.of_rank(self.group.rank, parts), saved_elsewhere=elsewhere))
-        return list(theirs), [rank for rank, each in enumerate(all_tokens) if each == tokens]
+        found, places = Topology.of_rank(self.group.rank, parts), token_places(parts)
+        own = places[self.group.rank]
+        self._adopt(replace(found, saved_elsewhere=elsewhere, context_rank=own[-1]))
+        return list(theirs), [rank for rank, each in enumerate(places) if each == own]
 
     @contextmanager
     def trying_optimizers(self) -> Iterator[None]:

@@ -58,13 +58,8 @@ def data_rank(
 
     With none of these all ranks get the same batch, as they would in plain PyTorch.
     """
-    if isinstance(given, DeviceMesh):
-        ranks = given.mesh.flatten().tolist()
-        return DataRank(ranks.index(dist.get_rank()), len(ranks))
-    if isinstance(given, dist.ProcessGroup):
-        return DataRank(given.rank(), given.size())
     if given is not None:
-        return DataRank(*given)
+        return rank_among(given)
     fsdp, inferred = _widest_fsdp_group(model), fsdp_rank(model)
     if sampler is not None:
         if fsdp is not None and sampler.num_replicas > inferred.size:
@@ -77,6 +72,15 @@ def data_rank(
     if fsdp is not None and inferred.size > 1:
         _refuse_context_parallel(fsdp.mesh)
     return inferred
+
+
+def rank_among(given: DataParallel) -> DataRank:
+    if isinstance(given, DeviceMesh):
+        ranks = given.mesh.flatten().tolist()
+        return DataRank(ranks.index(dist.get_rank()), len(ranks))
+    if isinstance(given, dist.ProcessGroup):
+        return DataRank(given.rank(), given.size())
+    return DataRank(*given)
 
 
 class Traffic:
@@ -92,15 +96,15 @@ class Traffic:
         self._of_modules: set[str] = set()
         self._of_backward: set[str] = set()
         self._sends: set[tuple[int, tuple[int, ...]]] = set()
-        self._collectives: dict[tuple[int, ...], int] = {}
+        self._collectives: set[tuple[tuple[int, ...], int]] = set()
 
     def observe(self, call: Call) -> None:
         floats, ranks = [t for t in call.inputs() if t.is_floating_point()], call.subgroup.ranks
         if call.flow is Flow.SEND:
             self._sends |= {(ranks[call.args[1]], tuple(each.shape)) for each in floats}
         elif floats:
-            size = sum(each.numel() for each in floats)
-            self._collectives[ranks] = max(size, self._collectives.get(ranks, 0))
+            sizes = [each.numel() for each in floats]
+            self._collectives |= {(ranks, size) for size in (*sizes, sum(sizes))}
         is_all_to_all = "alltoall" in call.method.replace("_", "")
         if any(is_all_to_all or each.numel() > STATISTICS_MAX for each in floats):
             self._senders.add(call.subgroup.name)
@@ -114,8 +118,8 @@ class Traffic:
                 self._of_modules.add(call.subgroup.name)
 
     def describe(self) -> Any:
-        """Each send's peer and shape, and the most floats in a collective of each set of ranks."""
-        return {"sends": list(self._sends), "collectives": list(self._collectives.items())}
+        """Each send's peer and shape, and each collective's ranks and numbers of floats."""
+        return {"sends": list(self._sends), "collectives": list(self._collectives)}
 
     def check_own_batches(self) -> None:
         """Ranks that exchange activations may share their batch, although FSDP2 shards over them.
@@ -186,6 +190,8 @@ class Topology:
     elsewhere: Sequence[str] = ()
     #: The buffers and the entries of the state that only other ranks have, by their saved names.
     saved_elsewhere: Sequence[str] = ()
+    #: Which part of its batch's tokens this rank has, where FSDP2's mesh does not show that.
+    context_rank: int = 0
 
     @staticmethod
     def describe(
@@ -193,14 +199,14 @@ class Topology:
     ) -> Any:
         """One rank's input to `of_rank`, as JSON. `seed` is the one that the script had set."""
         held = {
-            name: [list(whole_shape(p)), region_of(p, name), digest.of_tensors({name: p})]
+            name: [list(whole_shape(p)), region_of(p, name), digest.of_tensors({"": p})]
             for name, p in parameters.items()
         }
         with_gradient = {name: p.grad for name, p in parameters.items() if p.grad is not None}
         return {
             "parameters": held,
             "declared": [name for name, p in parameters.items() if isinstance(layout_of(p), Part)],
-            "gradients": {name: digest.of_tensors({name: g}) for name, g in with_gradient.items()},
+            "gradients": {name: digest.of_tensors({"": g}) for name, g in with_gradient.items()},
             "sketches": {name: _sketch(gradient) for name, gradient in with_gradient.items()},
             "data": data,
             "seed": seed,
@@ -219,8 +225,13 @@ class Topology:
             _check_replicas(name, rank, ranks, floor)
         sizes = (sum(_count(held) for held in each["parameters"].values()) for each in ranks)
         seeds = [each["seed"] for each in ranks if each["data"] == ours["data"]]
+        tied = _tied_to_lower_ranks(rank, ranks)
         return cls(
-            [name for name in ours["parameters"] if _first_holder(name, rank, ranks) < rank],
+            [
+                it
+                for it in ours["parameters"]
+                if _first_holder(it, rank, ranks) < rank or it in tied
+            ],
             list(accumulate(sizes, initial=0))[rank],
             list(dict.fromkeys(seeds)).index(ours["seed"]),
             sorted({name for it in ranks for name in it["parameters"]} - ours["parameters"].keys()),
@@ -259,6 +270,38 @@ def _first_holder(name: str, rank: int, ranks: Sequence[Any]) -> int:
             )
         return other
     return rank
+
+
+def _tied_to_lower_ranks(rank: int, ranks: Sequence[Any]) -> set[str]:
+    """The parameters that a lower stage has under another name, as an embedding is also the head.
+
+    Equal values and gradients are not enough, since the biases of blocks that begin as the identity
+    have both. The two ranks must also have exchanged a tensor of exactly that size.
+    """
+
+    def contents(of: Any, without: Any) -> dict[str, str]:
+        names = (it for it in of["gradients"] if it not in without["parameters"])
+        return {
+            it: str([of["parameters"][it], of["gradients"][it]])
+            for it in names
+            if of["sketches"][it][0]
+        }
+
+    ours, tied = ranks[rank], set[str]()
+    for other, theirs in enumerate(ranks[:rank]):
+        if theirs["data"] != ours["data"]:
+            continue
+        sizes = {size for members, size in ours["collectives"] if other in members}
+        sent = {tuple(shape) for peer, shape in ours["sends"] if peer == other}
+        known = set(contents(theirs, ours).values())
+        alike = {
+            k: ours["parameters"][k] for k, it in contents(ours, theirs).items() if it in known
+        }
+        are_joined = sum(map(_count, alike.values())) in sizes
+        for name, held in alike.items():
+            if are_joined or _count(held) in sizes or Region(*held[1]).shape in sent:
+                tied.add(name)
+    return tied
 
 
 def _check_averaged(name: str, ours: Any, ranks: Sequence[Any]) -> None:

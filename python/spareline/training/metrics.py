@@ -10,7 +10,7 @@ A Python integer may become a float later, as a loss term that begins as `0` doe
 fraction then takes the place of the lowest digit.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -64,14 +64,16 @@ class MetricsFormat:
             name: [list(each.shape), each.is_integer, each.device and each.device.type]
             for name, each in described.items()
         }
-        return {"has_divisor": first.divide_by is not None, "stats": stats}
+        given = {"has_loss": first.loss is not None, "has_divisor": first.divide_by is not None}
+        return {**given, "stats": stats}
 
     @staticmethod
     def merge(ranks: Sequence[Any], rank: int, duplicates: Sequence[int]) -> Any:
         """The format of one rank of a group, as JSON, from what `describe` gave on each.
 
         `duplicates` are the ranks that compute on the same tokens as this one, itself included.
-        Of those that pass a statistic, only the lowest counts.
+        Of those that pass a statistic, only the lowest counts. If that passes zeros, as an early
+        pipeline stage may, the lowest that has a loss stands in for it.
         """
         stats: dict[str, Any] = {}
         for name, described in (item for each in ranks for item in each["stats"].items()):
@@ -80,10 +82,18 @@ class MetricsFormat:
                     f"stats[{name!r}] has different shapes or types on the ranks of one group",
                     "give the statistics of different pipeline stages different names",
                 )
-        lower = {name for other in duplicates if other < rank for name in ranks[other]["stats"]}
+
+        def names(of: Iterable[Any]) -> set[str]:
+            return {name for each in of for name in each["stats"]}
+
+        ours, lower = ranks[rank], [ranks[other] for other in duplicates if other < rank]
+        twice = names(it for it in ranks if it["has_loss"])
+        twice &= names(it for it in ranks if not it["has_loss"])
+        first_with_loss = ours["stats"].keys() - names(it for it in lower if it["has_loss"])
         return {
-            "own": ranks[rank],
-            "counted": sorted(ranks[rank]["stats"].keys() - lower),
+            "own": ours,
+            "counted": sorted(ours["stats"].keys() - names(lower)),
+            "stands_in": {it: ours["has_loss"] and it in first_with_loss for it in sorted(twice)},
             "has_divisor": any(each["has_divisor"] for each in ranks),
             "stats": stats | ranks[rank]["stats"],
         }
@@ -100,6 +110,8 @@ class MetricsFormat:
 
         self._has_divisor, self._own_names = merged["own"]["has_divisor"], merged["own"]["stats"]
         self._counted = set(merged["counted"])
+        #: The statistics that are summed a second time, and whether this rank then counts.
+        self._stands_in: dict[str, bool] = merged.get("stands_in", {})
         self._statistics = {
             name: _Statistic(torch.Size(shape), is_integer, device(kind))
             for name, (shape, is_integer, kind) in sorted(merged["stats"].items())
@@ -124,20 +136,29 @@ class MetricsFormat:
         divisor = self.own_divisor(metrics)
         given = [self._tensor(each is not None) for each in (metrics.loss, metrics.divide_by)]
         own = {name: self._tensor(metrics.stats[name]) for name in sorted(metrics.stats)}
+        slots = [*((it, it in self._counted) for it in self._statistics), *self._stands_in.items()]
+        sizes = [self._statistics[name].shape.numel() for name, _ in slots]
         stats = [
-            own[name].flatten() if name in self._counted else loss.new_zeros(each.shape.numel())
-            for name, each in self._statistics.items()
+            own[name].flatten() if counts else loss.new_zeros(size)
+            for (name, counts), size in zip(slots, sizes, strict=True)
         ]
         values = torch.cat([torch.stack([*given, loss, divisor]), *stats])
         if sum_over_ranks is not None:
             values = sum_over_ranks(values)
         loss, divisor = values[2:4] / values[:2].clamp(min=1)
         divisor = torch.where(values[1] > 0, divisor, 1)
-        sizes = [each.shape.numel() for each in self._statistics.values()]
-        pieces = zip(self._statistics.values(), values[4:].split(sizes), strict=True)
+        sums: dict[str, Tensor] = {}
+        for (name, _), piece in zip(slots, values[4:].split(sizes), strict=True):
+            sums[name] = sums[name].where(sums[name].any(), piece) if name in sums else piece
+        pieces = zip(self._statistics.values(), sums.values(), strict=True)
         floats = [divisor[None], *(_digits(x) if each.is_integer else x for each, x in pieces)]
         group_loss = loss if metrics.loss is not None or sum_over_ranks is not None else None
         return group_loss, torch.cat(floats).float() if self.floats else None
+
+    def own_loss(self, metrics: Metrics) -> float | None:
+        if metrics.loss is None:
+            return None
+        return float(self._tensor(metrics.loss).mean().nan_to_num(0, 0, 0))
 
     def own_divisor(self, metrics: Metrics) -> Tensor:
         return self._tensor(0 if metrics.divide_by is None else metrics.divide_by).sum()

@@ -38,6 +38,7 @@ class Setup:
     collective_update: bool = False
     partial_updates: bool = False
     health_check: Callable[[], object] | None = None
+    context_parallel: "DataParallel | None" = None
 
     @property
     def rank(self) -> int:

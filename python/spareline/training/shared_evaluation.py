@@ -110,6 +110,8 @@ class SharedEvaluation:
         if parts is not None and (type(parts) is not int or not 1 <= parts <= _PARTS_MAX):
             raise refusal(f"parts is {parts!r}", f"pass 1 to {_PARTS_MAX}, or leave it out")
         self._plan = _Plan(partial(self._with_any_length, function), every, parts)
+        if self._trainer.sharding is not None:
+            self._trainer.sharding.evaluates = True
 
     def _with_any_length(self, function: EvaluateShare, *share: int) -> Mapping[str, Number]:
         if (group := self._trainer.setup.group) is None:
@@ -232,7 +234,7 @@ class SharedEvaluation:
         return self._compute(function, parts, part)
 
     def _compute(self, function: EvaluateShare, parts: int, part: int) -> Figures:
-        """The sum over the group's ranks. Of those that have the same tokens, the lowest counts."""
+        """The sum over the group's ranks. Those that have the same tokens count once."""
         trainer, place = self._trainer, self._trainer.batch_id(0, 0)
         index = part * place.ranks + place.rank
         # A part must come out the same in any group, whatever that has computed before.
@@ -242,12 +244,12 @@ class SharedEvaluation:
         with trainer.state.buffers.preserved():
             own = totals.figures_of(function(index, parts * place.ranks))
         tokens = [] if trainer.sharding is None else trainer.sharding.token_place()
-        by_tokens: dict[str, Figures] = {}
+        by_tokens: dict[str, list[Figures]] = {}
         with _waiting_for_ranks():
             results = self._gather([str(tokens), own])
         for theirs, figures in results:
-            by_tokens[theirs] = figures | by_tokens.get(theirs, {})
-        return totals.add(by_tokens.values())
+            by_tokens.setdefault(theirs, []).append(figures)
+        return totals.add(map(totals.count_once, by_tokens.values()))
 
     @contextmanager
     def _evaluating(self, name: str, updates: int) -> Iterator[None]:

@@ -22,7 +22,9 @@ import torch
 from torch import Tensor
 
 from spareline.errors import refusal
+from spareline.heuristics import Check
 from spareline.layout import layout_of
+from spareline.parallel.tokens import SAY_WHICH
 
 Figures = dict[str, list[float]]
 
@@ -32,6 +34,8 @@ CARRIED = "spareline.evaluation"
 _NUMBERS_MAX, _KEY_BYTES_MAX = 1024, 4096
 _TERMS, _TERM_BITS = 5, 12
 _INTEGER_MAX, _CARRIED_MAX = 2**53, 2.0**112
+#: By this share a result may differ between ranks, whose kernels round differently.
+_ROUNDING = 0.01
 _RETURN_SUMS = 'return sums and counts by name, as in {"loss": loss_sum, "tokens": count}'
 
 _log = logging.getLogger(__name__)
@@ -66,6 +70,24 @@ def add(results: Iterable[Figures]) -> Figures:
     for key, row in (item for each in results for item in each.items()):
         total[key] = [a + b for a, b in zip(total.get(key, [0.0] * len(row)), row, strict=True)]
     return total
+
+
+def count_once(results: Iterable[Figures]) -> Figures:
+    """For ranks with the same tokens. Zeros, as of an early pipeline stage, hide no result."""
+    once: dict[str, tuple[str, list[float]]] = {}
+    for key, row in (item for each in results for item in each.items()):
+        name = json.loads(key)[0]
+        _, first = once.setdefault(name, (key, row))
+        if not any(first) and (any(row) or len(row) > len(first)):
+            once[name] = key, row
+        elif any(row) and (
+            len(row) != len(first) or math.dist(first, row) > _ROUNDING * math.hypot(*first)
+        ):
+            Check.SAME_TOKENS.refuse(
+                f"ranks that evaluate the same share have returned different values as {name!r}",
+                f"{SAY_WHICH}return it on only one of them, or under a name for each",
+            )
+    return dict(once.values())
 
 
 def for_script(total: Figures) -> dict[str, Any]:

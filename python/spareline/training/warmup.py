@@ -23,6 +23,7 @@ from spareline.state.settings import Facts
 from spareline.training.feed import Feed
 from spareline.training.metrics import Metrics, MetricsFormat
 from spareline.training.position import Pass, Position
+from spareline.training.totals import CARRIED
 from spareline.training.trainer import Trainer
 
 _ERRORS_MAX = 2
@@ -179,7 +180,9 @@ class WarmUp:
         if sharding is None:
             merged = MetricsFormat.merge([described], 0, [0])
         else:
-            ranks, duplicates = sharding.compare_ranks(described)
+            loss = trainer.floats.metrics.own_loss(metrics)
+            stats = [name for name in metrics.stats if name != CARRIED]
+            ranks, duplicates = sharding.compare_ranks(described, loss, stats)
             merged = MetricsFormat.merge(ranks, sharding.group.rank, duplicates)
         self._try_update()
         unsaved = state.constants.take_changed()

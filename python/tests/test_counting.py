@@ -1,0 +1,78 @@
+"""Every token, statistic and tied weight counts once in each layout."""
+
+import json
+
+import pytest
+import torch
+from torch import nn
+
+import counting_script
+from cluster import Cluster
+from spareline import BadInputError
+from spareline.parallel.tokens import token_places
+from spareline.parallel.topology import Topology
+from spareline.training import totals
+from test_parallel import described
+
+
+@pytest.mark.parametrize("layout", ["stages", "halves"])
+def test_ranks_with_one_batch_get_the_numbers_of_one_process(cluster: Cluster, layout: str):
+    options, out = "--groups 1 --hosts-per-group 2 --coordinators 1", cluster.out / "numbers.json"
+    cluster.launch(options, counting_script.__file__, out, layout)
+    model, (inputs, targets) = counting_script.build(), counting_script.DATA.T
+    (loss := nn.functional.cross_entropy(model(inputs), targets)).backward()
+    cluster.finish()
+    norm, stats, evaluation = json.loads(out.read_text())
+    assert norm == pytest.approx(float(nn.utils.clip_grad_norm_(model.parameters(), 1)), rel=1e-5)
+    assert [stats, evaluation] == [pytest.approx({"loss": loss.item(), "tokens": 16}, rel=1e-5)] * 2
+
+
+@pytest.mark.parametrize(
+    ("gradient", "floats", "replicas"), [(1, 2, ["b"]), (1, 256, []), (2, 2, [])]
+)
+def test_equal_weights_are_tied_only_if_their_gradient_is_exchanged(gradient, floats, replicas):
+    ranks = [described((0, 1), a=0), described((0, 1), gradient=gradient, b=0)]
+    ranks = [it | {"collectives": [[[0, 1], floats]]} for it in ranks]
+    assert Topology.of_rank(1, ranks).replicas == replicas
+
+
+def rank(loss: float | None, name: str = "a", **others: object) -> dict:
+    usual = {"place": [0, 0], "context_rank": None, "stats": ["tokens"], "evaluates": False}
+    usual |= {"loss": loss, "collectives": [[[0, 1], 2]]}
+    return described((0, 1), **{name: 1}) | usual | others
+
+
+@pytest.mark.parametrize(
+    ("ranks", "are_added"),
+    [
+        ([rank(1), rank(2)], True),
+        ([rank(1, context_rank=0), rank(1, context_rank=1)], True),
+        ([rank(1, context_rank=0), rank(2, context_rank=0)], False),
+        ([rank(1), rank(1, "b")], False),
+        ([rank(None), rank(1, "b")], False),
+        ([rank(1, collectives=[])] * 2, False),
+        ([rank(1), rank(1, stats=[])], False),
+    ],
+)
+def test_only_ranks_that_split_the_tokens_are_added_up(ranks: list, are_added: bool):
+    first, second = token_places(ranks)
+    assert (first != second) == are_added
+
+
+@pytest.mark.parametrize(
+    "ranks", [[rank(1)] * 2, [rank(1), rank(2, "b")], [rank(1, stats=[], evaluates=True)] * 2]
+)
+def test_ranks_that_may_split_the_tokens_must_be_declared(ranks: list):
+    with pytest.raises(BadInputError, match="context_parallel="):
+        token_places(ranks)
+
+
+def test_ranks_with_the_same_tokens_must_agree_on_an_evaluation():
+    def total(*values: object) -> object:
+        figures = (totals.figures_of({"right": it}) for it in values)
+        return totals.for_script(totals.count_once(figures))["right"]
+
+    assert total(0, 3, 3.0, 0.0) == 3
+    assert total(0, torch.zeros(2)).shape == (2,)
+    with pytest.raises(BadInputError, match="different values as 'right'"):
+        total(3, 4)
