@@ -98,7 +98,9 @@ def train_with_spareline() -> None:
     def train_step(tokens: list[torch.Tensor]) -> None:
         if not run.is_warmup_pass:
             record("batches", step=run.current_step, batch=run.batch_id.batch)
-        reports = run.forward_backward(**recipe.schedule_arguments(tokens, chunks))
+        reports = []
+        for part in [tokens[:1], tokens[1:]] if args.split else [tokens]:
+            reports += run.forward_backward(**recipe.schedule_arguments(part, chunks))
         if commit := run.step(recipe.loss_of(args, reports)):
             record("steps", step=commit.step, norm=commit.grad_norm, loss=commit.loss)
 
@@ -146,6 +148,7 @@ def build_with_rarer_settings():
 
 if __name__ == "__main__":
     recipe.parser.add_argument("--rarer", action="store_true")
+    recipe.parser.add_argument("--split", action="store_true", help="two schedules in a step")
     recipe.parser.add_argument("--stream", action="store_true")
     out, mode, args = Path(sys.argv[1]), sys.argv[2], recipe.parser.parse_args(sys.argv[3:])
     torch.cuda.set_device(int(os.environ["LOCAL_RANK"]))

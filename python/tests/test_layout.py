@@ -213,3 +213,25 @@ def test_a_plain_parameter_with_a_partial_gradient_is_refused():
             layout_of(weight).reduce_gradient(weight)
     finally:
         dist.destroy_process_group()
+
+
+def test_what_changes_in_a_derived_module_reaches_a_new_host():
+    def build() -> tuple[nn.Module, State]:
+        model = nn.Sequential(nn.Linear(2, 2), nn.Dropout(0.5))
+        model.config = {"rate": 1}
+        model.register_buffer("scale", torch.ones(1))
+        masters = MasterWeights(model)
+        masters.add("weight", model[0].weight, torch.zeros(2, 2))
+        masters.add_buffer("scale", model.scale)
+        return model, State(masters, [], {})
+
+    (old, source), (new, target) = build(), build()
+    with source.attributes.saving_changes(source.extras.holds):
+        old.config["rate"], old[1].p, old.scale = 0, 0.1, old.scale / 2
+        old[1].eval()
+        old[0].weight.requires_grad_(False)
+    source.buffers.commit_live()
+    source.refresh()
+    target.install(source.snapshot(0, 1).bytes)
+    assert (new.config, new[1].p, new.scale) == ({"rate": 0}, 0.1, 0.5)
+    assert not new[1].training and not new[0].weight.requires_grad

@@ -20,6 +20,7 @@ from cluster import PATIENCE_S, Cluster, lines
 from megatron_script import parallel_state, recipe
 from spareline import BadInputError, Stream
 from spareline.integrations.megatron import MegatronRun, config
+from spareline.state.settings import Settings
 from test_gpu_faults import OPTIONS
 
 SCRIPT = Path(__file__).with_name("megatron_script.py")
@@ -84,12 +85,14 @@ SHORT = [
     (2, "--tp=2 --bf16 --dropout=0.1"),
     (2, "--pp=2 --tied"),
     (2, "--ep=2 --experts=4 --zero --overlap --per-token"),
+    (2, "--ep=2 --experts=4 --zero --overlap --per-token --split"),
 ]
 LONG = [
     (1, "--bf16 --norm=LayerNorm"),
     (2, "--tp=2"),
     (2, "--tp=2 --width=1024 --overlap"),
     (2, "--pp=2 --per-token"),
+    (2, "--pp=2 --tied --per-token --split"),
     (2, "--pp=2 --chunks=2 --layers=4 --tied --dropout=0.1"),
     (2, "--zero --overlap --width=512"),
     (2, "--ep=2 --experts=4 --rarer"),
@@ -215,10 +218,10 @@ def test_the_example_trains(cluster: Cluster, launch_example):
 
 
 @pytest.fixture
-def built():
+def built(request):
     """The model, the optimizer and the scheduler, in this process."""
     dist.init_process_group("nccl", store=dist.HashStore(), rank=0, world_size=1)
-    yield recipe.build(recipe.parser.parse_args([]))
+    yield recipe.build(recipe.parser.parse_args(getattr(request, "param", [])))
     parallel_state.destroy_model_parallel()
     dist.destroy_process_group()
 
@@ -294,6 +297,55 @@ def test_new_settings_give_the_first_update_the_new_schedules_rate(built, monkey
     trainer.update.change_settings(new, steps)
     assert scheduler.num_steps == steps
     assert group["lr"] == scheduler.get_lr(group) < before
+
+
+@pytest.fixture
+def alone(monkeypatch, tmp_path):
+    monkeypatch.setenv("SPARELINE_DIR", str(tmp_path))
+    monkeypatch.setattr("spareline.Part.declare", lambda *_: None)  # There is no group to repair.
+
+
+def test_the_passes_of_a_step_add_up_but_not_those_of_an_earlier_try(built, alone):
+    chunks, optimizer, _ = built
+    run, gradient = MegatronRun(chunks, optimizer), next(chunks[0].parameters()).main_grad
+
+    def train() -> torch.Tensor:
+        run.forward_backward(**recipe.schedule_arguments(recipe.microbatches(0, 0), chunks))
+        return gradient.clone()
+
+    once = train()
+    torch.testing.assert_close(train(), 2 * once)
+    run._trainer.begin_pass()
+    torch.testing.assert_close(train(), once)
+    run._trainer.clear()
+
+
+@pytest.mark.parametrize("built", [["--experts=4"]], indirect=True)
+def test_a_router_in_eval_mode_keeps_its_bias(built, alone):
+    chunks, optimizer, _ = built
+    run = MegatronRun(chunks, optimizer)
+    frozen, trained = (it.mlp.router for it in chunks[0].module.decoder.layers)
+    frozen.eval()
+    run.forward_backward(**recipe.schedule_arguments(recipe.microbatches(0, 0), chunks))
+    run._experts.update(SimpleNamespace(stats=run._counted[1]))
+    assert trained.expert_bias.any() and not frozen.expert_bias.any()
+
+
+def test_the_length_of_a_wsd_decay_is_a_setting(built, alone):
+    chunks, optimizer, scheduler = built
+    vars(scheduler).update(lr_decay_style="WSD", lr_wsd_decay_style="linear", wsd_decay_steps=2)
+    trainer = MegatronRun(chunks, optimizer, scheduler, increment=1)._trainer
+    trainer.record_setup([])
+    scheduler.step(steps := scheduler.lr_decay_steps - 3)
+    group, old = optimizer.param_groups[0], trainer.state.settings
+    before = group["lr"]
+    longer = [
+        (k, it.replace('wsd_decay_steps": 2', 'wsd_decay_steps": 6')) for k, it in old.encode()
+    ]
+    trainer.update.change_settings(Settings.decode(1, longer), steps)
+    assert group["lr"] == scheduler.get_lr(group) < before
+    trainer.state.follow(old)
+    assert scheduler.get_lr(group) == before
 
 
 def test_wrong_arguments_are_refused(built):

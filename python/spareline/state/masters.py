@@ -7,7 +7,9 @@ from torch import Tensor, nn
 
 from spareline.errors import refusal
 from spareline.layout import Part
-from spareline.state.model import exclude_from_state
+from spareline.state.model import Place, exclude_from_state, is_excluded, stand_for
+
+DERIVED = "spareline.derived."
 
 
 class MasterWeights(nn.Module):
@@ -35,10 +37,17 @@ class MasterWeights(nn.Module):
         on_abort: Callable[[], object] = lambda: None,
     ) -> None:
         super().__init__()
+        self._link = link = MasterLink(on_change, on_abort)
+        link.derived = derived
+        named = ((root, path, it) for root in derived for path, it in root.named_modules())
+        link.modules = [(root, path, it) for root, path, it in named if not is_excluded(it)]
+        self._homes: dict[int, Place] = {
+            id(buffer): (module, key)
+            for *_, module in reversed(link.modules)
+            for key, buffer in module.named_buffers(recurse=False)
+        }
         for module in derived:
             exclude_from_state(module)
-        self._link = MasterLink(on_change, on_abort)
-        self._link.derived = derived
 
     def add(
         self, name: str, values: Tensor, gradient: Tensor | None, part: Part | None = None
@@ -66,9 +75,11 @@ class MasterWeights(nn.Module):
         return parameter
 
     def add_buffer(self, name: str, buffer: Tensor, part: Part | None = None) -> None:
-        """Makes a buffer of a derived module part of the state. Change it only in place."""
+        """Makes a buffer of a derived module part of the state."""
         module, attribute = self._place(name, buffer, part)
         module.register_buffer(attribute, buffer)
+        if (home := self._homes.get(id(buffer))) and getattr(*home) is buffer:
+            stand_for((module, attribute), home)
 
     def gradients_ready(self, parameters: Iterable[Tensor]) -> None:
         """Lets these gradients leave for the other groups while the backward pass goes on.
@@ -102,6 +113,10 @@ class MasterLink:
         self._on_change, self._on_abort = on_change, on_abort
         #: The modules that the script calls.
         self.derived: tuple[nn.Module, ...] = ()
+        #: All modules in those, each with its root and its path.
+        self.modules: list[tuple[nn.Module, str, nn.Module]] = []
+        #: Called before each pass, also after one that an exception has ended.
+        self.on_pass: Callable[[], object] = lambda: None
         self.gradients: dict[Tensor, Tensor] = {}
         #: Tells the exchange.
         self.on_ready: Callable[[list[Tensor]], object] = lambda _: None
@@ -116,6 +131,14 @@ class MasterLink:
                 "add all of this rank's tensors to one, and pass that to the Run",
             )
         return cls(lambda: None, lambda: None)
+
+    def prefixed_modules(self) -> dict[str, nn.Module]:
+        """By the prefix under which an update's changes to their attributes are saved."""
+        found: dict[str, nn.Module] = {}
+        for root, path, module in self.modules:
+            prefix = f"{DERIVED}{path}." if path else DERIVED
+            found[f"{prefix}[{self.derived.index(root)}]." if prefix in found else prefix] = module
+        return found
 
     def attach(self, parameters: Iterable[Tensor] | None = None) -> None:
         """Makes the declared gradients the `grad` of these parameters, or of all."""

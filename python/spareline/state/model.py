@@ -15,6 +15,7 @@ from spareline.tree import check_savable
 
 _PART = "_model_part_"
 _EXCLUDED = "_spareline_excluded"
+_HOMES = "_spareline_homes"
 _TRAINABLE = {torch.float32, torch.bfloat16, torch.float16}
 
 #: A module, and the name of one of its attributes.
@@ -67,7 +68,7 @@ class Inventory:
             elif key not in unsaved:
                 check_savable(buffer, name := plain_name(prefix + key))
                 _check_same(name, getattr(*self.buffers.get(name, (module, key))), buffer)
-                self.buffers[name] = module, key
+                self.buffers[name] = vars(module).get(_HOMES, {}).get(key, (module, key))
         for key in [*sorted(unsaved), *vars(module)]:
             if issubclass(type(getattr(module, key, None)), Tensor):
                 self.unsaved[prefix + key] = module, key
@@ -126,6 +127,11 @@ def check_names(names: Collection[str]) -> None:
                 f"a checkpoint could not tell the model's `{name}` from the rest of the state",
                 f"give the submodule `{name.partition('.')[0]}` another name",
             )
+
+
+def stand_for(place: Place, home: Place) -> None:
+    """The buffer at `place` only gives its name to that at `home`, which a pass may replace."""
+    vars(place[0]).setdefault(_HOMES, {})[place[1]] = home
 
 
 def is_excluded(module: nn.Module) -> bool:

@@ -35,6 +35,7 @@ _SAMPLED_STEPS = [*range(1000), *(int(1000 * 1.05**power) for power in range(143
 _SEARCH_DEPTH = 4
 _ARGUMENT_CHARACTERS_MAX = 1000
 _SETTING = "the schedule of "
+_ARGUMENTS = "the further arguments of "
 # The digest of a function that cannot be called ahead of time.
 _NO_VALUES = f"{of_text(''):016x}"
 
@@ -59,6 +60,13 @@ class Seekable(ABC):
     def advance(self, count: int) -> None:
         """Adds to the count, and sets the rates."""
 
+    def arguments(self) -> dict[str, Any]:
+        """The plain values that the rates depend on, and that its `state_dict` leaves out."""
+        return {}
+
+    def set_arguments(self, arguments: Mapping[str, Any]) -> None:  # noqa: B027
+        """Takes those of another version of the settings."""
+
 
 class Schedules:
     def __init__(self, state: Mapping[str, object]) -> None:
@@ -70,6 +78,8 @@ class Schedules:
         #: Whether a function may change more than the rate. `describe` finds that out.
         self.have_effects = False
         self.seekable = {k: v for k, v in state.items() if isinstance(v, Seekable)}
+        given = ((entry, each.arguments()) for entry, each in self.seekable.items())
+        self._arguments = {_ARGUMENTS + entry: json.dumps(its) for entry, its in given if its}
         #: Whether `on_step` or a hook has ever changed a rate. Earlier releases did not note that.
         self.are_edited: bool | None = False
         #: The functions of the followed settings whose code this script does not have.
@@ -90,10 +100,13 @@ class Schedules:
                 self._slots.setdefault(name, []).append(slot)
                 self._own[name] = self._followed[name] = text
                 self.have_effects |= json.loads(text)["digest"] == _NO_VALUES
-        return list(self._own.items())
+        return list((self._own | self._arguments).items())
 
     def follow(self, named: Mapping[str, str]) -> None:
         """Gives the schedulers the functions of this version of the settings."""
+        for entry, each in self.seekable.items():
+            for texts in self._arguments, named:
+                each.set_arguments(json.loads(texts.get(_ARGUMENTS + entry, "{}")))
         for name, slots in self._slots.items():
             text = named.get(name, self._own[name])
             if text == self._followed[name]:
@@ -106,7 +119,8 @@ class Schedules:
                 scheduler.lr_lambdas[position] = earlier or own
 
     def differ(self, before: Mapping[str, str], after: Mapping[str, str]) -> bool:
-        return any(before.get(name, after.get(name)) != after.get(name) for name in self._own)
+        names = self._own | self._arguments
+        return any(before.get(name, after.get(name)) != after.get(name) for name in names)
 
     def outermost(self) -> Iterator[Any]:
         """PyTorch's schedulers, except those that another of them steps."""

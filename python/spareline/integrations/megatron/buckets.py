@@ -20,6 +20,8 @@ class EarlyBuckets:
         self._masters = weights.masters
         #: The latest group of buckets whose reduction has begun, and this rank's masters in it.
         self._pending: tuple[Any, Sequence[Tensor]] | None = None
+        #: Whether a step has had several passes, so that a bucket may not be final after one.
+        self.are_added_to = False
         for group in weights.bucket_groups:
             if group.ddp_config.overlap_grad_reduce:
                 final = filter(_is_final, (it for each in group.buckets for it in each.params_list))
@@ -40,7 +42,8 @@ class EarlyBuckets:
                 is_gathered = earlier.param_gather_dispatched
                 earlier.finish_grad_sync(**options)
                 earlier.param_gather_dispatched = is_gathered
-                self._masters.gradients_ready(ready)
+                if not self.are_added_to:
+                    self._masters.gradients_ready(ready)
             self._pending = group, own
         start(**options)
 

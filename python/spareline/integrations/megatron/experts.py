@@ -28,10 +28,13 @@ class ExpertBiases:
         """The `stats` of this pass. Megatron then finds no loads, and leaves the biases alone."""
         if not self._routers:
             return {}
-        loads = torch.stack([it.local_tokens_per_expert for it in self._routers]).long()
+        # Without loads, the bias of a router in eval mode stays as it is.
+        loads = torch.stack(
+            [it.local_tokens_per_expert * it.training for it in self._routers]
+        ).long()
         self.clear_loads()
-        # Of the ranks that share a batch, `stats` count only the first.
-        dist.all_reduce(loads, group=parallel_state.get_tensor_and_context_parallel_group())
+        # Of the tensor-parallel ranks, `stats` count only the first.
+        dist.all_reduce(loads, group=parallel_state.get_tensor_model_parallel_group())
         return {self._name: loads}
 
     def update(self, commit: Commit) -> None:

@@ -72,6 +72,11 @@ def _place(name: str, pieces: Sequence[Any]) -> Place:
     return Place(name, shape, indices)
 
 
+def whole_path(model: Any, path: str) -> str:
+    """That of a submodule."""
+    return _numbered(model, f"{path}.weight").removesuffix(".weight") if path else path
+
+
 def _numbered(module: Any, path: str) -> str:
     """Each pipeline stage counts its layers from 0, and each expert-parallel rank its experts."""
     if experts := getattr(module, "local_expert_indices", None):

@@ -43,7 +43,7 @@ class MegatronRun(Run):
         increment: What the scheduler advances by after each update.
         state: As for `Run`.
         on_step: As for `Run`. Megatron's weights are not up to date in it, but `masters` are.
-        options: `Run`'s other arguments, except for `clip_norm` and `data_parallel`.
+        options: `Run`'s other arguments, except for `clip_norm` and the parallel groups.
     """
 
     def __init__(
@@ -72,8 +72,9 @@ class MegatronRun(Run):
         self._writes: list[int] = []
         #: This rank's part of the state.
         self.masters = self._weights.masters
-        #: What the latest training pass has left for `step`: its tokens, and its expert loads.
+        #: What this step's training passes have left for `step`: their tokens and expert loads.
         self._counted: tuple[Tensor | None, dict[str, Tensor]] | None = None
+        self._weights.link.on_pass = self._forget_passes
 
         def after_update(commit: Commit) -> None:
             if scheduler is not None:
@@ -92,6 +93,7 @@ class MegatronRun(Run):
             clip_norm=max(optimizers[0].config.clip_grad, 0) or None,
             on_step=after_update,
             data_parallel=parallel_state.get_data_parallel_group(),
+            context_parallel=parallel_state.get_context_parallel_group(),
             **{"partial_updates": on_step is None, **options},
         )
         self.adapter.sums_gradients()
@@ -99,19 +101,28 @@ class MegatronRun(Run):
     def forward_backward(self, *, forward_only: bool = False, **arguments: Any) -> Any:
         """Runs the schedule of `get_forward_backward_func()`, with all its arguments but `model`.
 
-        It first gathers the weights. For training it also zeroes the gradients, and seeds
-        Megatron's generators for the batch.
+        It first gathers the weights. A step's first training pass also zeroes the gradients, and
+        seeds Megatron's generators for the batch. Further ones add to the gradients.
         """
         config = self._chunks[0].config
         finalize = config.finalize_model_grads_func
+        gradients, earlier = self._weights.link.gradients.values(), list[Tensor]()
 
         def finalize_in_group(model: Any, tokens: Tensor | None = None, **others: Any) -> None:
-            self._counted = tokens, self._experts.take_loads()
+            self._count(tokens, self._experts.take_loads())
             finalize(model, None, **others)
+            for gradient, so_far in zip(gradients, earlier, strict=False):
+                gradient.add_(so_far)
             self._writes = self._weights.gradient_writes()
 
         if not forward_only:
-            model_parallel_cuda_manual_seed(torch.initial_seed() % _SEEDS)
+            if self._counted is None:
+                model_parallel_cuda_manual_seed(torch.initial_seed() % _SEEDS)
+            else:
+                self._refuse_edits()
+                # Left in the buffers, they would be summed over the ranks a second time.
+                earlier += map(Tensor.clone, gradients)
+                self._buckets.are_added_to = True
             self._experts.clear_loads()
             self._buckets.begin_pass()
             for chunk in self._chunks:
@@ -127,6 +138,16 @@ class MegatronRun(Run):
             raise
         finally:
             config.finalize_model_grads_func = finalize
+
+    def _count(self, tokens: Tensor | None, loads: dict[str, Tensor]) -> None:
+        if self._counted is not None:
+            so_far, earlier_loads = self._counted
+            tokens = None if tokens is None or so_far is None else so_far + tokens
+            loads = {name: earlier_loads[name] + each for name, each in loads.items()}
+        self._counted = tokens, loads
+
+    def _forget_passes(self) -> None:
+        self._counted = None
 
     def step(
         self,
@@ -205,6 +226,15 @@ class _Saved(Seekable):
 
     def advance(self, count: int) -> None:
         self._scheduler.step(count)
+
+    def arguments(self) -> dict[str, Any]:
+        values = vars(self._scheduler)
+        names = ["wsd_decay_steps", "lr_wsd_decay_style"] * (values["lr_decay_style"] == "WSD")
+        # A run of an earlier release has recorded none, and resumes as it is if none is in use.
+        return {it: values[it] for it in [*names, "init_lr"] if names or values["init_lr"]}
+
+    def set_arguments(self, arguments: Mapping[str, Any]) -> None:
+        vars(self._scheduler).update(arguments)
 
     def state_dict(self) -> Any:
         return self._scheduler.state_dict()

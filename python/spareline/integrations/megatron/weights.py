@@ -13,8 +13,8 @@ from torch.optim import Optimizer
 
 from spareline import torch_compat
 from spareline.errors import refusal
-from spareline.integrations.megatron.places import Place, places_in
-from spareline.state.masters import MasterWeights
+from spareline.integrations.megatron.places import Place, places_in, whole_path
+from spareline.state.masters import MasterLink, MasterWeights
 
 
 class Weights:
@@ -24,6 +24,8 @@ class Weights:
             group for it in chunks for group in it.bucket_groups + it.expert_parallel_bucket_groups
         ]
         self.masters = MasterWeights(*chunks, on_change=self._cast, on_abort=self._reset)
+        self.link = link = MasterLink.of(self.masters)
+        link.modules = [(root, whole_path(root, path), it) for root, path, it in link.modules]
         #: The parameter of the run's for each weight of which this rank updates a part.
         self.master_of: dict[Tensor, nn.Parameter] = {}
         self._targets: list[Tensor] = []
