@@ -296,6 +296,7 @@ class Done:
             loss: float | None,
             stop_asked_in: int | None,
             samples: int = 0,
+            divisor: float = 1.0,
         ) -> None: ...
 
     class Raised(Done): ...

@@ -116,6 +116,10 @@ pub struct Summary {
     /// What this rank adds to [`StepSize::samples`](crate::StepSize::samples).
     #[serde(default)]
     pub samples: u64,
+    /// What the script divides this batch's loss by, or 0 if the trainer does not say. The loss that
+    /// it reports is not divided yet.
+    #[serde(default)]
+    pub divisor: f32,
 }
 
 impl Summary {
@@ -136,6 +140,7 @@ impl std::iter::Sum for Summary {
             wants_backend: all.wants_backend || piece.wants_backend,
             extras_may_differ: all.extras_may_differ || piece.extras_may_differ,
             samples: all.samples.saturating_add(piece.samples),
+            divisor: all.divisor.max(piece.divisor),
         })
     }
 }

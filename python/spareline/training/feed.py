@@ -66,6 +66,10 @@ class Feed:
         self.ended_in: int | None = None
         #: What that pass's part of the sum goes by. A made-up batch does not go by its own group.
         self._part = 0
+        #: Whether the latest pass is a control.
+        self._is_control = False
+        #: The parts whose latest passes have not reached `run.step`, if the model is not sharded.
+        self._unfinished: set[int] = set()
         #: A batch that loaded too late for its step, or how loading it has failed, with its phase.
         self._late: tuple[tuple[BatchId, int], Any, Done | None] | None = None
         #: Whether absent groups' micro-batches are shared out, and whether the script has any.
@@ -166,8 +170,16 @@ class Feed:
             return None
         batch_id, group = self.batch_of(task.group, task.batch, task.dealt), task.members.group
         self._part, self.ended_in = task.group, None
+        self._is_control = task.control is not None
         if task.control is not None:
-            batch_id = self._ahead_of(batch_id, 1 << task.control % _CONTROL_DISTANCES)
+            own, batch_id = (
+                batch_id,
+                self._ahead_of(batch_id, 1 << task.control % _CONTROL_DISTANCES),
+            )
+            if self._has_raised and batch_id.batch <= own.batch:
+                # A cache may have an earlier batch, which then works even in an outage.
+                self.failure = Done.Raised()
+                return None
         elif task.group == group:
             self._own = task.step, batch_id
         self._trainer.state.resume_points.sizes.is_compared = task.is_compared
@@ -184,9 +196,13 @@ class Feed:
             batch = self._dealt = self._with_pieces(task, batch)
         if self._needs_no_pass:
             return None
+        if not task.is_check and self._trainer.sharding is None:
+            self._unfinished.add(self._part)
         return Pass(batch, self.source.show(batch_id), batch_id)
 
     def end_pass(self) -> None:
+        if not self._is_control:
+            self._unfinished.discard(self._part)
         self.source.private.warn_of_writes()
         dealt, self._dealt = self._dealt, None
         if dealt is not None:
@@ -242,6 +258,10 @@ class Feed:
     @property
     def _needs_no_pass(self) -> bool:
         return self.failure is not None and self._trainer.sharding is None
+
+    @property
+    def _has_raised(self) -> bool:
+        return self._part in self._unfinished
 
     def _current_step(self) -> int:
         return self._position.step
@@ -341,7 +361,21 @@ class Feed:
         return None if self._needs_no_pass else self._fitted(self.warmup_pass().batch, batch_id)
 
     def _control_of_stream(self, batch_id: BatchId, nth: int) -> Any:
-        """Reading ahead would cost a seek back. Each warm-up batch gets two tries in a row."""
+        """Reading ahead costs a seek back, but only a new batch tells an exception from an outage.
+
+        After any other failure, each warm-up batch gets two tries in a row.
+        """
+        if self._has_raised:
+            self._next_in_streams.pop(batch_id.group, None)
+            self.failure = Done.Raised()
+            with (
+                suppress(Exception),
+                self._loading(is_timed=False),
+                launcher.seeking(batch_id.group),
+            ):
+                batch, self.failure = self.source(batch_id), None
+                return batch
+            return None
         self.failure, other = None, replace(self.warmup_id, batch=nth // 2 % 2)
         return self._fitted(self.source.warmup_batch(other), batch_id)
 

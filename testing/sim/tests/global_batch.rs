@@ -78,6 +78,16 @@ fn the_bad_batch_of_an_absent_group_is_the_only_one_skipped() {
 }
 
 #[test]
+fn a_limit_on_norms_keeps_batches_whole() {
+    let mut shape = shape(Balanced, 3);
+    shape.spec.checks.max_grad_norm = Some(1e9);
+    let mut world = at_step(shape, 0, 2);
+    kill(&mut world, "g1r1");
+    assert!(commits(&mut world, 3, 30.0));
+    assert_eq!(world.run_state().unwrap().steps().parts(world.committed()).unwrap().len(), 3);
+}
+
+#[test]
 fn a_balanced_step_that_has_cost_the_quorum_is_tried_again_with_whole_batches() {
     let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(3, 1) };
     (shape.spec.global_batch, shape.spec.min_groups) = (Balanced, 2);

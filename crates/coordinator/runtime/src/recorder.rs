@@ -118,7 +118,8 @@ fn write_history(history: &History, run_state: &RunState, index: u64, change: &C
             Event::Durable { step: *step }
         }
         Change::Restore { id, step } => Event::Restore { id: *id, step: *step },
-        &Change::Skipped(SkippedBatch { step, group, batch, reason }) => {
+        &Change::Skipped(skipped @ SkippedBatch { step, reason, .. }) => {
+            let (group, batch) = skipped.as_counted();
             Event::Skipped { group, batch, step, why: reason.to_string() }
         }
         Change::Fault { fault, fenced: Some(group), .. } => {

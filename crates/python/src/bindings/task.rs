@@ -130,7 +130,7 @@ pub enum Done {
         digest: u64,
     },
     Rendezvous {},
-    #[pyo3(constructor = (summary, digest, loss, stop_asked_in, samples = 0))]
+    #[pyo3(constructor = (summary, digest, loss, stop_asked_in, samples = 0, divisor = 1.0))]
     Computed {
         /// The squared norm, the sum and the hash of the gradient, `extras_hash`, `extras_may_differ`,
         /// `wants_backend` and `may_be_noisy`.
@@ -139,6 +139,8 @@ pub enum Done {
         loss: Option<f32>,
         stop_asked_in: Option<u64>,
         samples: u64,
+        /// What `loss` has been divided by, unless that is 0.
+        divisor: f32,
     },
     Raised {},
     SourceDown {},
@@ -402,7 +404,7 @@ impl From<Done> for host::Done {
             Done::Changed {} => Self::Changed,
             Done::Digest { digest } => Self::Digest(Digest(digest)),
             Done::Rendezvous {} => Self::Rendezvous { after: Duration::ZERO },
-            Done::Computed { summary, digest, loss, stop_asked_in, samples } => {
+            Done::Computed { summary, digest, loss, stop_asked_in, samples, divisor } => {
                 let (
                     norm_squared,
                     sum,
@@ -424,9 +426,10 @@ impl From<Done> for host::Done {
                         wants_backend,
                         may_be_noisy,
                         samples,
+                        divisor,
                     },
                     digest: Digest(digest),
-                    loss,
+                    loss: loss.map(|it| if divisor == 0.0 { it } else { it * divisor }),
                     stop_asked_in,
                 }
             }

@@ -494,7 +494,9 @@ impl RunState {
         // Each skip changes which batches the other parts of its group have.
         let batches = Vec::from_iter(parts.iter().map(|it| self.batch_in(it.0)));
         for (&(part, reason), (group, batch)) in parts.iter().zip(batches) {
-            let skipped = SkippedBatch { step: self.position.next(), group, batch, reason };
+            let (step, name) = (self.position.next(), self.name_in_script((group, batch)));
+            let dealt_to = Some((group, batch)).filter(|&it| it != name);
+            let skipped = SkippedBatch { step, group: name.0, batch: name.1, reason, dealt_to };
             self.steps.skip(skipped, part == group);
             if part != group {
                 self.spend(group, batch);

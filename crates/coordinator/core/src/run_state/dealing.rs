@@ -153,6 +153,7 @@ impl RunState {
 
     /// A step goes back to whole batches if a group arrives that has no part in it, or if a part has cost
     /// it a second group or its quorum. That may be the fault of a batch, which must then be found.
+    /// A limit on a batch's norm always needs whole batches, since no group has that of a shared one.
     fn groups_of_deal(&self, former: &Deal) -> GroupSet {
         let step = self.position.next();
         let so_far = Some(former).filter(|it| it.step == (self.restore, step));
@@ -161,10 +162,12 @@ impl RunState {
             present.without(&it.groups).is_empty()
                 && it.stand_ins.iter().all(|it| present.contains(it.by))
         };
+        let checks = self.spec.checks;
+        let limits_norms = checks.max_grad_norm.or(checks.grad_norm_spike_factor).is_some();
         match (self.steps.parts(step), self.spec.global_batch, so_far) {
             (Some(logged), ..) => logged.clone(),
             (None, GlobalBatch::Elastic, _) => self.with_made_up(self.step_batches()),
-            _ if former.paused_in == step => self.step_batches(),
+            _ if former.paused_in == step || limits_norms => self.step_batches(),
             (None, GlobalBatch::Balanced, None) => present.clone(),
             (None, GlobalBatch::Balanced, Some(deal)) if holds(deal) => deal.groups.clone(),
             (None, ..) => self.step_batches(),

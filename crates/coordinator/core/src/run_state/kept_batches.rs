@@ -11,7 +11,8 @@ impl RunState {
     /// Appends a rollback to the step log.
     pub(super) fn give_back_batches(&mut self, rollback: Rewind, digests: &[Digest]) {
         let skipped = self.steps.skipped().iter().rev().take_while(|it| it.step > rollback.to);
-        let spent = Vec::from_iter(skipped.map(|it| self.place_of(it.step, it.group, it.batch)));
+        let counted = skipped.map(|it| (it.step, it.as_counted()));
+        let spent = Vec::from_iter(counted.map(|(step, it)| self.place_of(step, it.0, it.1)));
         self.plan.spent_batches.extend(spent);
         self.steps.roll_back(rollback, digests, self.absences.len());
         let reached = self.batches_after(rollback.step);

@@ -140,17 +140,27 @@ impl fmt::Display for SkipReason {
 pub struct SkippedBatch {
     /// The step that it would have gone into.
     pub step: Step,
-    /// The group whose batch it was.
+    /// The group whose batch it was, as a script is told.
     pub group: GroupId,
     /// Its number among that group's batches.
     pub batch: u64,
     /// Why it was skipped.
     pub reason: SkipReason,
+    /// The group that a resize had dealt it to, and that group's count, if those are others.
+    #[serde(default)]
+    pub dealt_to: Option<(GroupId, u64)>,
+}
+
+impl SkippedBatch {
+    /// The group and the number under which the step log counts it.
+    pub fn as_counted(&self) -> (GroupId, u64) {
+        self.dealt_to.unwrap_or((self.group, self.batch))
+    }
 }
 
 impl fmt::Display for SkippedBatch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { step, group, batch, reason } = self;
+        let Self { step, group, batch, reason, .. } = self;
         write!(f, "batch {batch} of {group} at step {step}: {reason}")
     }
 }

@@ -261,7 +261,10 @@ impl StepLog {
     /// A batch that is not its group's next is passed over later.
     pub(super) fn skip(&mut self, batch: SkippedBatch, is_next: bool) {
         assert_eq!(batch.step, self.last.next(), "a committed step keeps its batches");
-        self.skipped_at.entry(batch.group).or_default().extend(is_next.then_some(batch.step));
+        self.skipped_at
+            .entry(batch.as_counted().0)
+            .or_default()
+            .extend(is_next.then_some(batch.step));
         self.jumps.extend((!is_next).then_some(batch.step));
         self.skipped.push(batch);
     }

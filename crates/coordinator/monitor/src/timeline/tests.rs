@@ -113,7 +113,13 @@ fn a_removed_group_costs_nothing_more() {
 fn a_resize_in_the_commit_that_skips_a_batch_leaves_the_stall_open() {
     let mut rig = rig();
     let (step, reason) = (Step(11), SkipReason::NotFinite);
-    let skip = Change::Skipped(SkippedBatch { step, group: GroupId(3), batch: 10, reason });
+    let skip = Change::Skipped(SkippedBatch {
+        step,
+        group: GroupId(3),
+        batch: 10,
+        reason,
+        dealt_to: None,
+    });
     for change in [skip, Change::Plan(PlanEvent { step, kind: PlanEventKind::ResizedTo(3) })] {
         rig.timeline.observe(&rig.run_state, rig.term, rig.t, &change);
     }

@@ -187,7 +187,7 @@ pub fn write_steps(log: &[Span], mut out: impl io::Write) -> io::Result<()> {
     let mut used = BTreeMap::<GroupId, u64>::new();
     for span in log {
         has_skips |= !span.skipped.is_empty() || !span.batches.is_empty();
-        span.skipped.iter().for_each(|it| *used.entry(it.group).or_default() += 1);
+        span.skipped.iter().for_each(|it| *used.entry(it.as_counted().0).or_default() += 1);
         for (group, count) in (0..).map(GroupId).zip(&span.batches) {
             used.insert(group, count - u64::from(span.groups.contains(&group)));
         }
@@ -203,7 +203,7 @@ pub fn write_steps(log: &[Span], mut out: impl io::Write) -> io::Result<()> {
                 write!(out, r#","batches":{}"#, serde_json::to_string(&batches)?)?;
             }
             if step == span.first && !span.skipped.is_empty() {
-                let groups = Vec::from_iter(span.skipped.iter().map(|it| it.group));
+                let groups = Vec::from_iter(span.skipped.iter().map(|it| it.as_counted().0));
                 write!(out, r#","skipped":{}"#, serde_json::to_string(&groups)?)?;
             }
             if step == span.first && !span.made_up.is_empty() {
@@ -247,7 +247,8 @@ mod tests {
     #[test]
     fn the_skip_of_a_group_that_sits_out_is_on_its_steps_line() {
         let (first, last, reason) = (Step(1), Step(2), SkipReason::NotFinite);
-        let skipped = vec![SkippedBatch { step: first, group: GroupId(1), batch: 0, reason }];
+        let skipped =
+            vec![SkippedBatch { step: first, group: GroupId(1), batch: 0, reason, dealt_to: None }];
         let (groups, mut out) = (vec![GroupId(0)], Vec::new());
         let (batches, events) = (Vec::new(), Vec::new());
         write_steps(

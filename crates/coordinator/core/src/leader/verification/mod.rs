@@ -31,7 +31,7 @@ use super::{
     hosts::votes::DigestCheck,
     notify,
 };
-use crate::run_state::{Baseline, Change, Entry, Fault, Membership, Review, RunState};
+use crate::run_state::{Change, Entry, Fault, Membership, Review, RunState};
 
 /// A sampled step repeats the pass and the exchange, and other groups' batches are slower to load.
 const SAMPLE_COST_GUESS: f64 = 1.5;
@@ -68,10 +68,9 @@ impl Verification {
         digests: &[Digest],
         began: Option<Now>,
     ) -> Option<Entry> {
-        let figures = Baseline::of_step(results.norm_range(), view.votes().loss());
         let has_time = began.is_none() || view.budget().is_on_time();
         review::compare_next_passes(view, results, digests)
-            .or_else(|| review::skip_spike(view, figures))
+            .or_else(|| review::skip_spike(view, results))
             .or_else(|| review::compare_with_log(view))
             .or_else(|| review::sample(view, results, self.sample_cost, has_time))
     }

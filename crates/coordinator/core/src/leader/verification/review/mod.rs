@@ -518,7 +518,9 @@ fn cannot_load(view: View, group: GroupId, batch: &Batch) -> bool {
 }
 
 /// Skips every batch of the step if its loss or its gradient norm is beyond the run's policy.
-pub(crate) fn skip_spike(view: View, step: Baseline) -> Option<Entry> {
+pub(crate) fn skip_spike(view: View, results: &StepResults) -> Option<Entry> {
+    let step = Baseline::of_step(results.norm_range(), results.loss(view));
+    let checked_loss = || results::checked_loss(view).map(|it| it / results.divisor());
     let (policy, usual) = (view.run_state.spec().checks, view.run_state.reviews().baseline);
     let exceeds = |value: Option<f64>, max: Option<f64>, factor: Option<f64>, mean: Option<f64>| {
         let relative = factor.zip(mean.filter(|&it| it > 0.0)).map(|(factor, mean)| factor * mean);
@@ -528,7 +530,7 @@ pub(crate) fn skip_spike(view: View, step: Baseline) -> Option<Entry> {
     let is_spike = |loss| exceeds(loss, policy.max_loss, policy.loss_spike_factor, usual.loss);
     let reason = if is_replay(view) {
         return None;
-    } else if is_spike(step.loss) && is_spike(results::checked_loss(view).or(step.loss)) {
+    } else if is_spike(step.loss) && is_spike(checked_loss().or(step.loss)) {
         SkipReason::Loss
     } else if exceeds(
         step.grad_norm,

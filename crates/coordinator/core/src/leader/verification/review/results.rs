@@ -176,6 +176,18 @@ impl StepResults {
         self.batches.iter().filter_map(whole).collect()
     }
 
+    /// What the mean of the batches' losses is divided by, to give the loss that the script is told.
+    pub fn divisor(&self) -> f64 {
+        let passes = self.batches.iter().filter_map(|batch| batch.own().pass.as_ref());
+        let sum: f64 = passes.map(|it| f64::from(it.whole.divisor)).sum();
+        if sum > 0.0 { sum / self.batches.len() as f64 } else { 1.0 }
+    }
+
+    /// The step's loss, once all have voted.
+    pub fn loss(&self, view: View) -> Option<f32> {
+        view.votes().loss().map(|it| (f64::from(it) / self.divisor()) as f32)
+    }
+
     /// The smallest and the largest norm among the gradients that go into the sum.
     pub fn norm_range(&self) -> Option<(f64, f64)> {
         let norms = self.batches.iter().filter_map(|batch| batch.own().norm());

@@ -264,9 +264,10 @@ fn blame(view: View, batch: &Batch, wrong: &Opinion, right: &Opinion) -> Vec<Fau
         let since = trust
             .unchecked_since
             .filter(|&it| cause.is_wrong_result() && it <= run_state.committed());
+        let (group, batch) = run_state.name_in_script(run_state.batch_in(batch.part.group));
         let evidence = Evidence::Recomputed {
-            group: batch.part.group,
-            batch: batch.part.batch,
+            group,
+            batch,
             by: right.by,
             error_permille: outcome.summary().map(|_| (error * 1e3).round() as u64),
             unchecked: since.map(|first| (first, run_state.committed())),
