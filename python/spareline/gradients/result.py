@@ -16,3 +16,5 @@ class PassResult(NamedTuple):
     is_finite: bool = False
     #: How many ranks of a sharded model have set the flag that travels with their metrics.
     flags: Tensor | int = 0
+    #: The batch's `divide_by`, which is its weight in the step's loss.
+    divisor: float = 1

@@ -326,7 +326,9 @@ class Loop:
             return True
         wants_backend = checks.has_seen_noise and self.trainer.has_faster_all_reduce
         summary = *result.summary, checks.extras_may_differ, wants_backend, checks.may_be_noisy
-        done = Done.Computed(summary, result.digest, result.loss, feed.ended_in, feed.samples)
+        done = Done.Computed(
+            summary, result.digest, result.loss, feed.ended_in, feed.samples, result.divisor
+        )
         checks.before_answer(done, self.position.step)
         self.position.may_hold_garbage = False
         if request is not None:

@@ -231,7 +231,7 @@ impl StepInFlight {
             step: run_state.position().next(),
             digests,
             norm_squared: votes.norm_squared(),
-            loss: votes.loss(),
+            loss: results.loss(cx.view()),
             batch_norms: results.norm_range(),
             fingerprint: results.fingerprint(),
             passes: results.passes(),
