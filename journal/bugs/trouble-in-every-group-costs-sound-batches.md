@@ -20,4 +20,8 @@ That second round then went on to the next rank although a control had worked, a
 
 **Cost.** Two more passes before such a skip.
 
-**What is left.** Trouble that ends processes is still judged by `fatal_batches.rs`, where three crashes on different machines get a batch skipped.
+**Trouble that ends processes** was fixed later. Three crashes on different machines got a batch skipped, although nothing had worked in between. Now the batch must fail again after
+[a control has worked](a-short-outage-condemns-a-stand-ins-batch.md) (`crashes_and_kills_without_a_control_skip_nothing_and_halt_the_run`). [A cache](a-cached-control-condemns-sound-batches.md) could also fool the first controls.
+
+**What is left.** A device-side assert on two machines needs no control, and neither does a batch that was late and then hangs for `load_batch_s` on two.
+For crashes in a run of one group, the control is a new process's warm-up pass, which has other weights.

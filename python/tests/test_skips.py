@@ -65,5 +65,29 @@ def test_a_cache_does_not_make_an_outage_look_like_a_bad_batch(cluster: Cluster,
     retries = lambda: cluster.status().get("retries", 0)  # noqa: E731
     cluster.until("the controls were tried", lambda: cluster.skipped() or retries() > 3)
     (cluster.out / "repaired").touch()
-    cluster.finish()
+    cluster.until("the batch was dealt with", lambda: cluster.skipped() or 30 in cluster.commits())
     assert not cluster.skipped()
+
+
+FATAL = """
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+for batch in run.batches(torch.utils.data.DataLoader(range(12)), epochs=1):
+    if batch == 11 and len(list(out.glob("*.failed"))) < int(sys.argv[3]):
+        (out / f"{os.getpid()}.failed").touch()
+        eval(sys.argv[2])
+    train_on(batch)
+"""
+
+
+def test_a_last_batch_that_crashes_is_skipped_alone_and_costs_no_restore(cluster: Cluster):
+    launch(cluster, "--groups 3 --min-groups 1", FATAL, "ctypes.string_at(0)", "99")
+    cluster.finish()
+    assert cluster.skipped().keys() == {(2, 3)}
+    assert not cluster.events("restore")
+
+
+@pytest.mark.parametrize(("failure", "times"), [("1 / 0", "2"), ("ctypes.string_at(0)", "3")])
+def test_a_batch_that_ends_its_stand_in_too_is_tried_again(cluster: Cluster, failure, times):
+    launch(cluster, "--groups 3 --min-groups 1", FATAL, failure, times)
+    cluster.finish()
+    assert len(list(cluster.out.glob("*.failed"))) == int(times) and not cluster.skipped()

@@ -65,6 +65,11 @@ pub enum ScriptActivity {
     /// Its process has died of a fault such as a segmentation fault or an illegal address on its GPU.
     /// Only the leader knows whether it had a batch then.
     Crashed,
+    /// The same, in a further pass of its step, over this batch of this group.
+    CrashedOn(GroupId, u64),
+    /// Its process was killed, as for want of memory, and perhaps in such a further pass. That skips no
+    /// batch.
+    Killed(Option<(GroupId, u64)>),
     /// A device, a disk or the source of its data has failed. That halts no run, but the status may
     /// name it.
     Faulted,

@@ -70,6 +70,8 @@ class Feed:
         self._is_control = False
         #: The parts whose latest passes have not reached `run.step`, if the model is not sharded.
         self._unfinished: set[int] = set()
+        #: What the launcher has last been told of a further pass in a step.
+        self._standing_in: tuple[int, int] | None = None
         #: A batch that loaded too late for its step, or how loading it has failed, with its phase.
         self._late: tuple[tuple[BatchId, int], Any, Done | None] | None = None
         #: Whether absent groups' micro-batches are shared out, and whether the script has any.
@@ -170,6 +172,8 @@ class Feed:
             return None
         batch_id, group = self.batch_of(task.group, task.batch, task.dealt), task.members.group
         self._part, self.ended_in = task.group, None
+        is_further = task.group != group and not task.is_check
+        self._tell_launcher((batch_id.group, batch_id.batch) if is_further else None)
         self._is_control = task.control is not None
         if task.control is not None:
             own, batch_id = (
@@ -201,6 +205,7 @@ class Feed:
         return Pass(batch, self.source.show(batch_id), batch_id)
 
     def end_pass(self) -> None:
+        self._tell_launcher(None)
         if not self._is_control:
             self._unfinished.discard(self._part)
         self.source.private.warn_of_writes()
@@ -262,6 +267,12 @@ class Feed:
     @property
     def _has_raised(self) -> bool:
         return self._part in self._unfinished
+
+    def _tell_launcher(self, standing_in: tuple[int, int] | None) -> None:
+        """A crash may come before the leader has heard that this host's own pass is over."""
+        if standing_in != self._standing_in:
+            self._standing_in = standing_in
+            launcher.report({"standing_in": standing_in})
 
     def _current_step(self) -> int:
         return self._position.step

@@ -141,6 +141,17 @@ fn two_groups_train_a_long_batch_whose_pass_cannot_be_called_off() {
 }
 
 #[test]
+fn two_groups_train_a_long_batch_among_short_ones() {
+    let mut shape = Shape { has_collectives: false, spares_per_domain: 0, ..Shape::plain(2, 1) };
+    (shape.spec.global_batch, shape.spec.min_groups) = (Constant, 1);
+    (shape.compute_time, shape.own_exchange) = (Duration::from_millis(100), true);
+    let mut world = at_step(shape, 0, 10);
+    world.lengthen(GroupId(1), 1, Duration::from_secs(25));
+    assert!(commits(&mut world, 3, 40.0));
+    assert_eq!(faults(&mut world), 1);
+}
+
+#[test]
 fn a_host_that_is_late_in_every_step_is_not_excused_in_each() {
     let mut world = start(Constant, 4);
     world.inflict(Fault::Slow(holder(&world, "g1r1"), 2), FOR_GOOD);

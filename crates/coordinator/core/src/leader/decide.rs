@@ -91,9 +91,9 @@ impl Leader {
         recovery.observe(cx.view());
         faults::observe(cx);
         let mut suspicions = faults.examine(cx);
-        let eviction = faults::fence(cx, &mut suspicions);
-        if let Some(Entry::Reconfigure { membership, .. }) = &eviction {
-            verification.note_faults(cx.view(), &membership.faults);
+        let mut eviction = faults::fence(cx, &mut suspicions);
+        if let Some(Entry::Reconfigure { membership, .. }) = &mut eviction {
+            verification.before_eviction(cx.view(), membership);
         }
         eviction
             // What else the round in flight needs.

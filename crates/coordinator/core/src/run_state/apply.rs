@@ -22,8 +22,10 @@ impl RunState {
     pub fn apply(&mut self, log_id: LogId, entry: Entry) -> Vec<Change> {
         assert!(log_id.index > self.log_id.index, "entries are applied once, in order");
         self.log_id = log_id;
-        let changes = self.changes_of(entry);
+        let mut changes = self.changes_of(entry);
         self.follow_for_rollbacks(&changes);
+        self.update_catch_up();
+        self.pause_for_withheld(&mut changes);
         self.annals.follow(&changes, &self.steps, &self.faults);
         self.update_deal();
         self.note_lost_owner();
@@ -55,7 +57,9 @@ impl RunState {
                 self.apply_commit(vote_result, &membership, out);
                 self.change_membership(membership, out);
                 if is_new {
+                    let groups = self.spec.groups;
                     self.resize_if_wanted(out);
+                    self.reviews.withheld.retain(|_, _| groups == self.spec.groups);
                     self.begin_trials(trials, out);
                 }
             }
@@ -108,6 +112,7 @@ impl RunState {
                 self.set_participants(self.participants.clone(), false, out);
             }
             Entry::CountsEpochs(counts_epochs) => self.plan.counts_epochs = counts_epochs,
+            Entry::Withhold { of, takers } => self.withhold(of, takers, out),
             Entry::NoLastStep => self.set_last_step(None),
             Entry::Hold { after, then_stop } => {
                 if then_stop {
@@ -315,6 +320,7 @@ impl RunState {
         let participants = self.participants.clone();
         if is_new {
             self.steps.append(step, &batches);
+            self.reviews.withheld.retain(|&it, _| !batches.contains(it));
             self.steps.note_turnout(&contributors, &groups, made_up);
             for group in self.spec.group_ids().filter(|&it| !on_trial.contains(it)) {
                 self.assignments.set_group_untried(group, !participants.contains(group));
@@ -463,6 +469,7 @@ impl RunState {
                 self.reviews.deferred.clear();
                 self.reviews.counts.retries += 1;
             }
+            Review::Again => self.reviews.retry += 1,
             Review::EndOfStream(parts) => {
                 self.note_end_of_stream(parts);
                 self.reviews.retry += 1;
@@ -498,6 +505,7 @@ impl RunState {
             let dealt_to = Some((group, batch)).filter(|&it| it != name);
             let skipped = SkippedBatch { step, group: name.0, batch: name.1, reason, dealt_to };
             self.steps.skip(skipped, part == group);
+            self.reviews.withheld.remove(&group);
             if part != group {
                 self.spend(group, batch);
             }

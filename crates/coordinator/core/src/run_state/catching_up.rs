@@ -71,7 +71,7 @@ impl RunState {
         if self.ending.is_some() || self.catch_up.at.0 != self.restore {
             self.catch_up = CatchUp::default();
         }
-        if self.participants.is_empty() {
+        if self.participants.is_empty() && !self.was_due() {
             return;
         }
         if self.decided().is_none() {
@@ -85,6 +85,11 @@ impl RunState {
             let present = self.contributors();
             self.catch_up.made_up.retain(|it| present.contains(it.of));
         }
+    }
+
+    /// Whether an earlier try at this step has had the batches of absent groups.
+    fn was_due(&self) -> bool {
+        self.catch_up.at.1 == self.position.next() && self.catch_up.groups.is_some()
     }
 
     fn this_try(&self) -> (RestoreId, Step, u32) {
@@ -134,7 +139,7 @@ impl RunState {
         }
         let (steps, passes) = (steps?, 2 * self.participants.len() as u64);
         let room = (steps - 1).saturating_mul(passes.saturating_sub(groups).max(1));
-        let is_due = steps == 1 || missed.iter().sum::<u64>() > room;
+        let is_due = steps == 1 || self.was_due() || missed.iter().sum::<u64>() > room;
         is_due.then(|| (missed.iter().map(|it| it + steps).collect(), steps))
     }
 

@@ -119,7 +119,6 @@ impl RunState {
 
     /// Follows every entry. A pause changes no part, because groups keep their gradients through it.
     pub(super) fn update_deal(&mut self) {
-        self.update_catch_up();
         if !self.are_batches_fixed() {
             let by_owners = self.made_up().iter().map(|it| StandIn { of: it.part, by: it.of });
             self.deal = Deal { stand_ins: by_owners.collect(), ..Deal::default() };
@@ -140,8 +139,10 @@ impl RunState {
         let has_begun = (former.step, former.retry) == (step, retry);
         let stands = has_begun && former.groups == groups;
         let stand_ins = if stands { former.stand_ins.clone() } else { Vec::new() };
-        self.deal = Deal { step, retry, groups, stand_ins, paused_in: former.paused_in };
-        let relieved = self.deal.give_out(&self.contributors(), &former.stand_ins);
+        let mut deal = Deal { step, retry, groups, stand_ins, paused_in: former.paused_in };
+        let is_allowed = |it: &StandIn| self.may_take(it.of, it.by);
+        let relieved = deal.give_out(&self.contributors(), &former.stand_ins, is_allowed);
+        self.deal = deal;
         // Nobody has a pass if the sum is loaded.
         if has_begun && self.loadable_sum().is_none() {
             let interrupted = if stands { &relieved } else { &self.participants };

@@ -209,6 +209,13 @@ pub enum Entry {
     CountsEpochs(bool),
     /// Hosts have the committed state, so an order to roll back does not cover the next restore.
     StateSurvived,
+    /// A batch of a group has ended processes. This holds until a batch of that group is used or skipped.
+    Withhold {
+        /// That group.
+        of: GroupId,
+        /// The only groups that may compute its batches. If it is empty, any may again.
+        takers: GroupSet,
+    },
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.

@@ -63,6 +63,8 @@ pub enum Review {
     LastTry,
     /// A stream has no batches for these parts, but some group is still behind. The step begins anew.
     EndOfStream(GroupSet),
+    /// Every pass is made again at once, to show whether other batches work while one ends processes.
+    Again,
 }
 
 /// What some hosts made of a disputed batch in one try at the step.
@@ -252,6 +254,9 @@ pub struct CheckCounts {
 /// The run state's record of checks and retries. The skipped batches are in the step log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reviews {
+    /// See [`RunState::withheld`](super::RunState::withheld).
+    #[serde(default)]
+    pub(super) withheld: std::collections::BTreeMap<GroupId, GroupSet>,
     /// What the round in flight checks. It is empty in an ordinary round.
     pub checks: Vec<Check>,
     /// How often the passes of the step in flight have been started over, by a retry or a skip.

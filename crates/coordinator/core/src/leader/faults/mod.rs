@@ -102,11 +102,13 @@ pub(super) fn fence(cx: &Context, suspicions: &mut Vec<Suspicion>) -> Option<Ent
     let (view, mut membership) = (cx.view(), Membership::of(run_state));
     respond(view, suspicions, &mut membership);
     // If the only participant is overdue, the ready standby groups are admitted, so that the
-    // detector has peers to compare it with.
+    // detector has peers to compare it with. That would call off a stand-in's pass over a long batch.
+    let may_be_long = !run_state.stand_ins().is_empty() && !run_state.late_batches().is_empty();
     if membership.faults.is_empty()
         && membership.participants.len() == 1
         && !membership.participants.iter().all(|group| view.has_gradients(group))
         && view.is_long_overdue()
+        && !(may_be_long && run_state.position() == run_state.committed())
     {
         membership.participants.extend(view.able_standbys());
     }

@@ -16,6 +16,12 @@
 //!
 //! If the global batch does not shrink, a stand-in tries the batch at once, and its failure counts too.
 //!
+//! **An outage ends processes just as well.** So the batch must fail again after some other has worked,
+//! as a *control*, since its first failure. A commit shows that. Without one, the other groups make their
+//! passes again. A run of one group has only the warm-up pass of a new process.
+//!
+//! A kill skips nothing. But the run halts if kills keep following a batch that its step must have.
+//!
 //! A new leader starts with no reports.
 
 use std::{
@@ -24,8 +30,8 @@ use std::{
 };
 
 use spareline_protocol::{
-    Blocker, Ending, GroupId, GroupSet, HostId, HostPhase, Incarnation, Now, Refusal, RefusalKind,
-    ScriptActivity, ScriptError, Step,
+    Blocker, Ending, GlobalBatch, GroupId, GroupSet, HostId, HostPhase, Incarnation, Now, Refusal,
+    RefusalKind, RestoreId, ScriptActivity, ScriptError, Step,
 };
 
 use crate::{
@@ -37,12 +43,12 @@ use crate::{
     run_state::{Cause, Change, Entry, Evidence, Fault, Membership, Phase, Review, Role, RunState},
 };
 
-/// So many teams must crash or hang on a batch while nothing commits.
+/// So many teams of a run's only group must crash or hang on a batch, and so many must be killed on one.
 const TEAMS_TO_RULE_OUT_CHANCE: usize = 3;
 /// The run halts once so many teams in a row have failed in vain, over this many times `step_retry_s`.
 /// In that time an outage may end, or another machine may come.
 const VAIN_TRIES_MAX: u32 = 4;
-const PATIENCE: u32 = 5;
+pub(super) const PATIENCE: u32 = 5;
 const HOSTS_NAMED_MAX: usize = 8;
 
 #[derive(Default)]
@@ -53,8 +59,12 @@ pub(crate) struct FatalBatches {
     fatal: BTreeMap<(GroupId, u64), Fatal>,
     /// The hosts that were fenced in their own passes, with their batches, until they train again.
     fenced: BTreeMap<HostId, (GroupId, u64)>,
-    /// The hosts that have crashed since they last trained. That may be known before they are fenced.
-    crashed: BTreeSet<HostId>,
+    /// The hosts that have died since they last trained. That may be known before they are fenced.
+    crashed: BTreeMap<HostId, Failure>,
+    /// The log's index at which each host's present process joined, if this leader has seen that.
+    joined_at: BTreeMap<HostId, u64>,
+    /// The batches that are to be withheld, with their takers.
+    to_withhold: BTreeMap<(GroupId, u64), GroupSet>,
     /// The processes that each group has last got in a trade.
     traded: BTreeMap<GroupId, Vec<Incarnation>>,
     /// The whole batches that each group was last given, unless it only ever has its own.
@@ -70,6 +80,7 @@ enum Failure {
     Assert,
     Crash,
     Hang,
+    Kill,
 }
 
 /// The hosts of a group, from when it enters the participants until one of them leaves.
@@ -84,6 +95,8 @@ struct Team {
     has_trained: bool,
     /// The last committed step when it began.
     since: Step,
+    /// The log's index then.
+    began_at: u64,
 }
 
 struct Fatal {
@@ -91,6 +104,13 @@ struct Fatal {
     /// The team of the first report, and the last committed step at the time. A process may take
     /// longer to exit than its successor takes to fail.
     first: (Arc<Team>, Step),
+    /// The log's index at that time, and the try at the step.
+    reported_at: u64,
+    first_try: (RestoreId, u32),
+    /// The log's index when a pass of a later try was seen to have worked.
+    control_at: Option<u64>,
+    /// The groups that have failed on it, and its own.
+    groups: GroupSet,
     /// The latest teams that have failed, the newest last.
     latest: Vec<Arc<Team>>,
     /// The hosts and the machines that were in every team that has failed.
@@ -141,6 +161,7 @@ impl FatalBatches {
                 Change::Committed { .. } => {
                     self.fatal.retain(|&(group, batch), _| batch >= run_state.next_batch(group));
                 }
+                Change::Joined(host) => _ = self.joined_at.insert(host, run_state.log_id().index),
                 // The data or the script may have been repaired.
                 Change::Resumed | Change::Reopened | Change::ScriptEdited => self.fatal.clear(),
                 _ => {}
@@ -166,7 +187,16 @@ impl FatalBatches {
             let machines = hosts.iter().map(|&it| assignments.host(it).machine.0).collect();
             let (first_batch, since) = (run_state.next_batch(group), run_state.committed());
             let has_trained = self.traded.get(&group) == Some(&processes(run_state, group));
-            let team = Arc::new(Team { group, hosts, machines, first_batch, has_trained, since });
+            let began_at = run_state.log_id().index;
+            let team = Arc::new(Team {
+                group,
+                hosts,
+                machines,
+                first_batch,
+                has_trained,
+                since,
+                began_at,
+            });
             for &host in &team.hosts {
                 self.teams.insert(host, team.clone());
                 self.fenced.remove(&host);
@@ -178,9 +208,17 @@ impl FatalBatches {
     pub fn note(&mut self, run_state: &RunState, error: &ScriptError) {
         let Some(host) = run_state.assignments().named(&error.host) else { return };
         match error.during {
-            ScriptActivity::Crashed => {
-                self.crashed.insert(host);
-                self.count_fenced(run_state, host, Failure::Crash);
+            ScriptActivity::Crashed => self.note_death(run_state, host, None, Failure::Crash),
+            ScriptActivity::CrashedOn(group, batch) => {
+                self.note_death(run_state, host, Some((group, batch)), Failure::Crash);
+            }
+            ScriptActivity::Killed(name) => self.note_death(run_state, host, name, Failure::Kill),
+            // Any other group would seek to the same sample.
+            ScriptActivity::Stream { group, is_caught: false }
+                if group.0 < run_state.spec().groups =>
+            {
+                self.to_withhold
+                    .insert((group, run_state.next_batch(group)), GroupSet::from_iter([group]));
             }
             ScriptActivity::Pass { group, batch, is_caught: false } => {
                 let Some(batch) = batch_named(run_state, (group, batch)) else { return };
@@ -194,6 +232,29 @@ impl FatalBatches {
             }
             _ => {}
         }
+    }
+
+    fn note_death(
+        &mut self,
+        run_state: &RunState,
+        host: HostId,
+        name: Option<(GroupId, u64)>,
+        failure: Failure,
+    ) {
+        if let Some(batch) = name.and_then(|it| batch_named(run_state, it)) {
+            self.count(run_state, host, batch, failure);
+        } else if name.is_none() {
+            self.crashed.insert(host, failure.clone());
+            self.count_fenced(run_state, host, failure);
+        }
+    }
+
+    /// Whether the host was fenced in a pass, and is not known to have been killed.
+    pub fn may_have_died_of_batch(&self, view: View, host: HostId) -> bool {
+        // A stand-in's last report may be from before that pass.
+        let stands_in = view.run_state.stand_ins().iter().any(|it| Some(it.by) == view.group(host));
+        (stands_in || self.fenced.contains_key(&host))
+            && self.crashed.get(&host) != Some(&Failure::Kill)
     }
 
     /// Call this before the faults are applied.
@@ -218,8 +279,8 @@ impl FatalBatches {
             let of = run_state.parts_of(group).find(is_open).unwrap_or(group);
             let batch = run_state.batch_in(of);
             self.fenced.extend(hosts.filter(is_in_own_pass).map(|it| (it, batch)));
-            if self.crashed.contains(&host) {
-                self.count_fenced(run_state, host, Failure::Crash);
+            if let Some(failure) = self.crashed.get(&host).cloned() {
+                self.count_fenced(run_state, host, failure);
             }
             let has_hung = matches!(fault.evidence, Evidence::Overdue { observed, .. }
                 if observed > view.hang_limit(host));
@@ -254,13 +315,17 @@ impl FatalBatches {
 
     fn count(&mut self, run_state: &RunState, host: HostId, of: (GroupId, u64), failure: Failure) {
         let (group, batch) = of;
+        if failure == Failure::Kill && !run_state.are_batches_fixed() {
+            return;
+        }
         // A failure in a check or a trial says nothing against a batch that its own group computes.
         let was_given = |by| self.given.get(&by).map_or(by == group, |it| it.contains(&of));
         let is_own = |it: &&Arc<Team>| was_given(it.group) && part_with(run_state, of).is_some();
         let Some(team) = self.teams.get(&host).filter(is_own) else { return };
         // The other ranks may raise something else when one has gone.
         let is_assert = failure == Failure::Assert;
-        let stands = |it: &Fatal| it.failure == failure || !is_assert;
+        let stands =
+            |it: &Fatal| it.failure == failure || !is_assert && it.failure != Failure::Kill;
         let earlier = self.fatal.remove(&of);
         // A stand-in has just got through a batch of its own.
         let is_stand_in = self.given.get(&team.group).is_some_and(|it| it.first() != Some(&of));
@@ -269,6 +334,10 @@ impl FatalBatches {
         let new = Fatal {
             failure: failure.clone(),
             first: (team.clone(), run_state.committed()),
+            reported_at: run_state.log_id().index,
+            first_try: this_try(run_state),
+            control_at: None,
+            groups: GroupSet::from_iter([group]),
             latest: Vec::new(),
             hosts: team.hosts.iter().copied().collect(),
             machines: team.machines.clone(),
@@ -293,15 +362,78 @@ impl FatalBatches {
             fatal.latest.remove(0);
         }
         fatal.latest.push(team.clone());
-        let (first, reported_at) = &fatal.first;
-        let is_no_outage = team.since > *reported_at;
+        fatal.groups.insert(team.group);
+        let is_no_outage = team.since > fatal.first.1
+            || fatal.control_at.is_some_and(|at| team.began_at > at)
+            || is_stand_in && team.began_at > fatal.reported_at;
         let is_no_chance = fatal.latest.len() == TEAMS_TO_RULE_OUT_CHANCE;
-        fatal.recurs |= !Arc::ptr_eq(first, team)
+        let has_warmed_up = run_state.spec().groups == 1
+            && team.hosts.iter().any(|it| self.joined_at.get(it) > Some(&fatal.reported_at));
+        fatal.recurs |= !Arc::ptr_eq(&fatal.first.0, team)
             && match failure {
                 Failure::Assert => true,
-                Failure::Exception(_) => is_no_outage || is_stand_in || first.group != group,
-                Failure::Crash | Failure::Hang => is_no_outage || is_no_chance,
+                Failure::Exception(_) => is_no_outage,
+                Failure::Crash | Failure::Hang => is_no_outage || is_no_chance && has_warmed_up,
+                Failure::Kill => false,
             };
+        if failure != Failure::Hang && (failure != Failure::Kill || is_no_chance) {
+            // One other group must try it, to rule out the machine.
+            let all = || run_state.spec().group_ids().collect();
+            let takers = Some(fatal.groups.clone()).filter(|it| it.len() > 1);
+            self.to_withhold.insert(of, takers.unwrap_or_else(all));
+        }
+    }
+
+    /// Logs a batch that is to be withheld, in a run whose groups may stand in for each other.
+    pub fn withhold(&mut self, run_state: &RunState) -> Option<Entry> {
+        let (batch @ (of, _), takers) = self.to_withhold.pop_first()?;
+        let spec = run_state.spec();
+        let is_needed = spec.groups > 1
+            && (spec.global_batch != GlobalBatch::Elastic || run_state.counts_epochs())
+            && part_with(run_state, batch).is_some()
+            && run_state.withheld().all(|it| it != (of, &takers));
+        is_needed.then_some(Entry::Withhold { of, takers })
+    }
+
+    /// Has the other groups make their passes again, if a batch fails twice and nothing can commit.
+    pub fn ask_for_controls(&self, view: View) -> Option<Entry> {
+        let run_state = view.run_state;
+        let lacks_control = |(&batch, it): (_, &Fatal)| {
+            !it.recurs
+                && it.latest.len() > 1
+                && it.failure != Failure::Kill
+                && (it.first.1, it.first_try) == (run_state.position(), this_try(run_state))
+                && part_with(run_state, batch).is_some()
+        };
+        // A pass that is called off may get its host evicted.
+        let is_computing = |host| {
+            view.is_alive(host)
+                && !self.fenced.contains_key(&host)
+                && view.activity(host).phase == HostPhase::Compute
+                && !view.has_gradient(host)
+        };
+        let is_due = self.fatal.iter().any(lacks_control)
+            && run_state.phase() == Phase::BelowQuorum
+            && !run_state
+                .last_participants()
+                .iter()
+                .flat_map(|it| view.members(it))
+                .any(is_computing);
+        let (generation, review) = (run_state.generation(), Review::Again);
+        is_due.then(|| Entry::Review { generation, review, membership: Membership::of(run_state) })
+    }
+
+    pub fn note_controls(&mut self, view: View) {
+        let run_state = view.run_state;
+        let has_worked = |host| {
+            view.passes(host).is_some_and(|it| it.own.iter().any(|it| it.1.summary().is_some()))
+        };
+        for fatal in self.fatal.values_mut().filter(|it| it.control_at.is_none()) {
+            let is_control = fatal.first.1 == run_state.position()
+                && fatal.first_try != this_try(run_state)
+                && run_state.spec().group_ids().any(|it| view.is_every_rank(it, has_worked));
+            fatal.control_at = is_control.then_some(run_state.log_id().index);
+        }
     }
 
     /// The groups whose next batches have failed again and again.
@@ -321,7 +453,9 @@ impl FatalBatches {
             let is_due = std::mem::take(&mut vain.is_news)
                 && now > *vain.since.get_or_insert(now) + patience
                 && vain.count >= VAIN_TRIES_MAX
-                && vain.after == run_state.committed();
+                && vain.after == run_state.committed()
+                // A stream's reader may be what runs out of memory, and a stream halts no run.
+                && !(fatal.failure == Failure::Kill && run_state.reads_a_stream());
             (is_due && !proven.contains(part_with(run_state, batch)?)).then_some((batch, fatal))
         })?;
         let (group, batch) = run_state.name_in_script(batch);
@@ -442,7 +576,8 @@ impl FatalBatches {
             let older = Vec::from_iter(groups.filter(|&it| view.is_every_rank(it, is_older)));
             // The last of them is the least likely to be the main group.
             let other = older.iter().rfind(|&&it| view.members(it).all(is_other))?;
-            (older.len() > 1 || has_passed).then_some((group, *other))
+            (older.len() > 1 || has_passed || run_state.needs_withheld_batch())
+                .then_some((group, *other))
         })?;
         self.traded.insert(group, processes(run_state, other));
         let mut membership = Membership::of(run_state);
@@ -462,6 +597,10 @@ impl FatalBatches {
         let recurring = self.fatal.iter().filter(|(_, it)| it.recurs && it.is_the_batchs);
         recurring.filter_map(|(&batch, fatal)| Some((part_with(run_state, batch)?, fatal)))
     }
+}
+
+fn this_try(run_state: &RunState) -> (RestoreId, u32) {
+    (run_state.restore(), run_state.reviews().retry)
 }
 
 fn processes(run_state: &RunState, group: GroupId) -> Vec<Incarnation> {
@@ -674,6 +813,31 @@ mod tests {
             batches.note(&cluster.run_state, &error(team[0], ASSERT, during));
         }
         assert_eq!(batches.proven(&cluster.run_state).count(), 0);
+    }
+
+    /// Nothing commits, so nothing shows that any batch would work.
+    #[test]
+    fn crashes_and_kills_without_a_control_skip_nothing_and_halt_the_run() {
+        for is_kill in [false, true] {
+            let mut cluster = Cluster::new();
+            cluster.append(Entry::Join { hosts: (24..30).map(identity).collect(), model: None });
+            cluster.append(Entry::CountsEpochs(true));
+            cluster.append(Entry::LastStep(cluster.run_state.committed().next().next()));
+            cluster.commit();
+            let (run_state, mut halts) = (&mut cluster.run_state, Vec::new());
+            let (mut batches, batch) = (FatalBatches::new(run_state), run_state.next_batch(GROUP));
+            let during = match is_kill {
+                true => ScriptActivity::Killed(Some((GROUP, batch))),
+                false => ScriptActivity::CrashedOn(GROUP, batch),
+            };
+            for (nth, first) in (0..).zip([21, 24, 27, 21, 24]) {
+                train_with(run_state, &mut batches, [first, first + 1, first + 2]);
+                batches.note(run_state, &error(first, "", during));
+                assert_eq!(batches.proven(run_state).count(), 0);
+                halts.push(batches.halt(NOW + ms(nth * 120_000), run_state).is_some());
+            }
+            assert_eq!(halts, [false, false, false, false, true]);
+        }
     }
 
     fn error(host: u32, message: &str, during: ScriptActivity) -> ScriptError {

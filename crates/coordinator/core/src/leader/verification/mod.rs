@@ -2,6 +2,7 @@
 //!
 //! - `review` has doubtful and sampled batches computed again, and tells bad machines from bad data.
 //! - `fatal_batches` finds the batches that end every host that computes them.
+//! - `withholding` keeps those from the last groups that have the state.
 //! - `streams` names the streams that cannot be read on.
 //! - `replays` compares a replay with the log.
 //! - `states` acts on a vote on the hosts' states, and `last_vote` holds one where no step follows.
@@ -12,6 +13,7 @@ pub(super) mod replays;
 pub(super) mod review;
 pub(super) mod states;
 mod streams;
+pub(super) mod withholding;
 
 use std::time::Duration;
 
@@ -23,6 +25,7 @@ use self::{
     fatal_batches::FatalBatches,
     review::{Need, StepResults},
     streams::StuckStreams,
+    withholding::Withholding,
 };
 use super::{
     View,
@@ -31,7 +34,7 @@ use super::{
     hosts::votes::DigestCheck,
     notify,
 };
-use crate::run_state::{Change, Entry, Fault, Membership, Review, RunState};
+use crate::run_state::{Change, Entry, Membership, Review, RunState};
 
 /// A sampled step repeats the pass and the exchange, and other groups' batches are slower to load.
 const SAMPLE_COST_GUESS: f64 = 1.5;
@@ -41,6 +44,7 @@ const SAMPLE_COST_MAX: f64 = 200.0;
 pub(super) struct Verification {
     fatal_batches: FatalBatches,
     streams: StuckStreams,
+    withholding: Withholding,
     /// How many steps' time the last sampled step cost beyond its own.
     sample_cost: f64,
     /// The state that `last_vote` was last asked about, and since when.
@@ -121,6 +125,7 @@ impl Verification {
         Self {
             fatal_batches: FatalBatches::new(run_state),
             streams: StuckStreams::default(),
+            withholding: Withholding::default(),
             sample_cost: SAMPLE_COST_GUESS,
             last_vote_began: None,
         }
@@ -132,9 +137,22 @@ impl Verification {
     }
 
     /// The checks and skips that need not wait for the end of the round.
-    pub fn propose(&self, view: View) -> Option<Entry> {
+    pub fn propose(&mut self, view: View) -> Option<Entry> {
+        self.fatal_batches.note_controls(view);
         review::check_early(view)
             .or_else(|| review::skip_fatal(view, self.fatal_batches.proven(view.run_state)))
+            .or_else(|| {
+                self.fatal_batches
+                    .withhold(view.run_state)
+                    .inspect(|_| self.withholding.stop_waiting())
+            })
+            .or_else(|| self.fatal_batches.ask_for_controls(view))
+            .or_else(|| withholding::release(view))
+    }
+
+    /// Whether a paused run may go on with these groups.
+    pub fn allows(&self, view: View, groups: &GroupSet) -> bool {
+        self.withholding.allows(view, groups)
     }
 
     /// Moves hosts between groups, so that a batch which has ended some is tried on other machines.
@@ -170,10 +188,11 @@ impl Verification {
         last_vote::tally(view, now > since + view.heartbeat_timeout + view.timing().step.get())
     }
 
-    /// The entry that is about to be proposed has these faults.
-    pub fn note_faults(&mut self, view: View, faults: &[Fault]) {
-        self.fatal_batches.note_faults(view, faults);
-        self.streams.note_faults(view, faults);
+    /// The entry that is about to be proposed has this membership.
+    pub fn before_eviction(&mut self, view: View, next: &mut Membership) {
+        self.fatal_batches.note_faults(view, &next.faults);
+        self.streams.note_faults(view, &next.faults);
+        self.withholding.spare_last_group(view, &self.fatal_batches, next);
     }
 
     pub fn note_hangs(&mut self, view: View) {
@@ -183,6 +202,7 @@ impl Verification {
     pub fn note_error(&mut self, run_state: &RunState, error: &ScriptError) {
         self.fatal_batches.note(run_state, error);
         self.streams.note(run_state, error);
+        self.withholding.note(run_state, error);
     }
 
     /// Names one of the streams that cannot be read on.

@@ -60,3 +60,18 @@ fn a_long_run_knows_how_many_samples_each_step_has_had() {
     assert!(run_state.logged_passes(Step(2)).is_none());
     assert_eq!([2, 3, 5, 10_010].map(|it| run_state.size_of(Step(it)).samples), [2, 3, 4, 4]);
 }
+
+#[test]
+fn a_withheld_batch_waits_for_a_taker_and_a_second_group() {
+    let mut run_state = training();
+    append(&mut run_state, Entry::CountsEpochs(true));
+    append(&mut run_state, Entry::LastStep(Step(2)));
+    step(&mut run_state, 0);
+    append(&mut run_state, Entry::Withhold { of: GroupId(1), takers: set(&[1]) });
+    for (groups, trains) in [(&[0, 2][..], false), (&[1], false), (&[0, 1], true)] {
+        let membership = Membership { participants: set(groups), ..Membership::default() };
+        let generation = run_state.generation();
+        append(&mut run_state, Entry::Reconfigure { generation, membership });
+        assert_eq!(run_state.phase().is_working(), trains, "{groups:?}");
+    }
+}
