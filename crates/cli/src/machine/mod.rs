@@ -204,6 +204,8 @@ impl Machine {
             return Ok(());
         }
         if !is_planned {
+            let doing = (node.life.seeking, node.life.standing_in);
+            self.leader.tell_if_crashed(node.name(), &node.machine, exit, doing);
             node.has_been_restarted = true;
             eprintln!("{name} has ended ({exit}), and is restarted");
         } else if !node.life.asks_for_restart {
@@ -236,7 +238,8 @@ impl Machine {
                 self.leader.tell(node.name(), &node.machine, node.has_joined_later(), error);
             }
         } else if node.is_host() {
-            self.leader.tell_if_crashed(node.name(), &node.machine, exit, node.life.seeking);
+            let doing = (node.life.seeking, node.life.standing_in);
+            self.leader.tell_if_crashed(node.name(), &node.machine, exit, doing);
         }
         // Other hosts of this machine may be saving the model, so the verdict comes later.
         if node.is_leaving || node.is_host() && is_past_end {

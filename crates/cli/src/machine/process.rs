@@ -72,6 +72,8 @@ pub(super) struct Life {
     pub is_evaluating: bool,
     /// The group in whose stream it is seeking.
     pub seeking: Option<GroupId>,
+    /// The batch of the further pass that it is in.
+    pub standing_in: Option<(GroupId, u64)>,
     pub at_work_at: Option<Instant>,
     pub is_dismissed: bool,
     is_signalled: bool,
@@ -255,6 +257,7 @@ impl Node {
                         (!is_in_block).then(Instant::now).or(self.life.at_work_at);
                     self.life.is_evaluating = is_in_block;
                 }
+                Report::StandingIn(batch) => self.life.standing_in = batch,
                 Report::Seeking(group) => self.life.seeking = group,
                 Report::AtWork => self.life.at_work_at = Some(Instant::now()),
                 Report::Left => self.life.has_left = true,

@@ -37,6 +37,8 @@ pub enum Report {
     Evaluating(bool),
     /// It begins to seek in this group's stream, or has ended that.
     Seeking(Option<GroupId>),
+    /// It begins a further pass of its step, over this batch of this group, or has ended that.
+    StandingIn(Option<(GroupId, u64)>),
     /// Its script takes long over one step, but calls modules or moves data.
     AtWork,
     /// A check has found something that the user must see, although the process goes on.
@@ -134,31 +136,33 @@ impl ToLeader {
         self.send(Command::ScriptFailed(error));
     }
 
-    /// Tells of a process that a fault of its own has ended. A kill says nothing about its batch.
+    /// Tells of a process that a fault of its own has ended, or a kill.
     pub fn tell_if_crashed(
         &self,
         host: &str,
         machine: &str,
         exit: ExitStatus,
-        seeking: Option<GroupId>,
+        doing: (Option<GroupId>, Option<(GroupId, u64)>),
     ) {
         let faults = [Signal::SEGV, Signal::BUS, Signal::ILL, Signal::FPE, Signal::ABORT];
         // A shell adds 128 to the signal that has ended its child.
         let signal = exit.signal().or(exit.code().map(|code| code - 128));
-        if faults.iter().any(|it| Some(it.as_raw()) == signal) {
-            self.send(Command::ScriptFailed(ScriptError {
-                origin: "crash".into(),
-                message: exit.to_string(),
-                may_be_machine: true,
-                during: match seeking {
-                    Some(group) => ScriptActivity::Stream { group, is_caught: false },
-                    None => ScriptActivity::Crashed,
-                },
-                block: None,
-                host: host.into(),
-                machine: machine.into(),
-            }));
-        }
+        let during = match doing {
+            (_, batch) if signal == Some(Signal::KILL.as_raw()) => ScriptActivity::Killed(batch),
+            _ if faults.iter().all(|it| Some(it.as_raw()) != signal) => return,
+            (Some(group), _) => ScriptActivity::Stream { group, is_caught: false },
+            (None, Some((group, batch))) => ScriptActivity::CrashedOn(group, batch),
+            (None, None) => ScriptActivity::Crashed,
+        };
+        self.send(Command::ScriptFailed(ScriptError {
+            origin: "crash".into(),
+            message: exit.to_string(),
+            may_be_machine: true,
+            during,
+            block: None,
+            host: host.into(),
+            machine: machine.into(),
+        }));
     }
 
     /// Halts the run, which would otherwise ignore what the script has decided on one host.

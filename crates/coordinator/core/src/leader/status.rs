@@ -103,6 +103,7 @@ impl Leader {
         warnings.extend(detector::cut_off_warning(view));
         warnings.extend(failed_loads::warning(view));
         warnings.extend(review::warning(run_state));
+        warnings.extend(super::verification::withholding::warning(run_state));
         warnings.extend(self.job.warning(run_state));
         warnings.extend(self.verification.stuck_stream(run_state));
         warnings

@@ -86,7 +86,11 @@ impl ScriptErrors {
                 (run_state.committed(), Some((group, batch)))
             }
             ScriptActivity::After(step) | ScriptActivity::GaveUp(step) => (step, None),
-            ScriptActivity::Crashed | ScriptActivity::Faulted | ScriptActivity::Stream { .. } => {
+            ScriptActivity::Crashed
+            | ScriptActivity::CrashedOn(..)
+            | ScriptActivity::Killed(_)
+            | ScriptActivity::Faulted
+            | ScriptActivity::Stream { .. } => {
                 return None;
             }
             ScriptActivity::Refused => {

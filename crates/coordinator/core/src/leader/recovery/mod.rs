@@ -96,7 +96,8 @@ impl Recovery {
             return Some(objection.unwrap_or(Entry::SkipAbandonedSteps(run_state.position())));
         }
         let view = cx.view();
-        let participants = self.pause.participants(view)?;
+        let participants =
+            self.pause.participants(view).filter(|it| verification.allows(view, it))?;
         // A leader that has stopped hearing the hosts pauses the run, and would then resume it with
         // whichever group it heard last. So each host must have reported since the pause began.
         let is_heard = |host| view.heard_at(host) >= view.timing().round_began_at;
