@@ -148,7 +148,7 @@ fn two_groups_train_a_long_batch_among_short_ones() {
     let mut world = at_step(shape, 0, 10);
     world.lengthen(GroupId(1), 1, Duration::from_secs(25));
     assert!(commits(&mut world, 3, 40.0));
-    assert_eq!(faults(&mut world), 1);
+    assert!(world.run_state().unwrap().steps().skipped().is_empty());
 }
 
 #[test]

@@ -52,14 +52,15 @@ fn a_resize_drops_a_deferred_skip_which_would_hit_a_batch_of_the_new_deal() {
 #[test]
 fn a_skip_after_a_resize_names_the_batch_as_the_script_does() {
     let mut run_state = training();
+    step(&mut run_state, 0);
     append(&mut run_state, Entry::Plan(PlanChange::Resize(4)));
     (0..3).for_each(|_| drop(step(&mut run_state, 0)));
     let (generation, membership) = (run_state.generation(), Membership::of(&run_state));
     let review = Review::Skip(vec![(GroupId(1), SkipReason::Raised)]);
     append(&mut run_state, Entry::Review { generation, review, membership });
-    // Three batches were used before the resize, and it has dealt two turns of four since.
+    // Six batches were used before the resize, and it has dealt two turns of four since.
     let skip = run_state.steps().skipped()[0];
-    assert_eq!(((skip.group, skip.batch), skip.as_counted()), ((GroupId(0), 4), (GroupId(1), 3)));
+    assert_eq!(((skip.group, skip.batch), skip.as_counted()), ((GroupId(0), 5), (GroupId(1), 4)));
 }
 
 #[test]
