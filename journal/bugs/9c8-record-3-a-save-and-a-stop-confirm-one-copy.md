@@ -14,3 +14,6 @@ No host can be asked after the end, so a stop logs that list. A fragile checkpoi
 **Cost.** A new kind of entry, and a field in the run state. Without a store, a stop exits 1 if the holders of its checkpoint are down, although their disks may be sound. It may wait `final_save_s` for another copy first.
 
 **Not taken.** Logging the live holders in place of the listed ones would have needed no new entry. But a restore would then no longer wait for the holders that are only down.
+
+**Tried.** At first only the hosts that the stop itself had dismissed counted. The pre-emption of a held and saved run then failed if its signals came three seconds apart. So a host that has left for a SIGTERM counts too, once all that have slots have had theirs.
+`a_host_whose_sigterm_came_first_still_counts_at_the_end_of_its_job` shows that.

@@ -86,6 +86,17 @@ fn the_disks_of_a_cleanly_stopped_run_count_while_it_waits_for_its_hosts() {
 }
 
 #[test]
+fn a_host_whose_sigterm_came_first_still_counts_at_the_end_of_its_job() {
+    let mut world = held_and_saved(Shape::plain(2, 1));
+    for node in world.host_nodes() {
+        world.run_for(SECOND * 15).unwrap();
+        world.inflict(Fault::Terminate(node), NEVER);
+    }
+    assert_eq!(world.run_until(SECOND * 15, has_ended), Ok(true));
+    assert_eq!(shortfall(&world), None);
+}
+
+#[test]
 fn a_pin_that_an_outage_has_left_in_doubt_is_found_again_without_its_disks() {
     let mut shape = Shape::plain(3, 1);
     shape.spec.store = Some("store".into());

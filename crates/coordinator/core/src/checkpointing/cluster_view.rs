@@ -134,6 +134,8 @@ pub struct HostView {
     pub alive: bool,
     /// Whether it is being drained or has asked to leave, so that its disk will soon be gone.
     pub leaving: bool,
+    /// Whether its last word to this leader was that it has had a SIGTERM.
+    pub signalled: bool,
     /// The time since the leader last heard from it, or since the leader was elected.
     pub absent_for: Duration,
     /// Whether it is a participant, or has the state at [`ClusterView::position`].

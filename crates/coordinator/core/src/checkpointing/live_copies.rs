@@ -14,8 +14,11 @@ impl CheckpointManager {
         let separation = Separation::of(cluster);
         let was_spread_at_end = checkpoint.step <= cluster.ended_at
             && !cluster.catalog.fragile_at_end().contains(&checkpoint.step);
+        // A job's signals do not all come at once, so its first hosts leave as if they were drained.
+        let is_job_going = cluster.living().all(|(_, it)| it.signalled || it.slot.is_none());
         let is_at_rest = |host: &&HostId| {
-            was_spread_at_end && cluster.host(**host).is_some_and(|it| it.dismissed)
+            let dismissed = cluster.host(**host).filter(|it| it.dismissed);
+            dismissed.is_some_and(|it| was_spread_at_end || is_job_going && it.signalled)
         };
         checkpoint.on_disks
             && checkpoint.shards.iter().all(|placed| {

@@ -7,7 +7,7 @@ use spareline_protocol::{Now, Refusal, RunEnd, Step};
 use super::{Leader, View, faults::detector, job, recovery::failed_loads, verification::review};
 use crate::{
     checkpointing::CheckpointManager,
-    run_state::{Phase, RunState},
+    run_state::{Phase, RunState, Tier},
 };
 
 impl Leader {
@@ -89,10 +89,13 @@ impl Leader {
 
     /// The newest checkpoints that would not survive the loss of one more machine, domain or rank.
     pub fn fragile_checkpoints(&self, run_state: &RunState) -> Vec<Step> {
-        match run_state.ending() {
-            Some(_) => run_state.catalog().fragile_at_end().to_vec(),
-            None => self.shared.storage.fragile_checkpoints().to_vec(),
-        }
+        let catalog = run_state.catalog();
+        let found = match run_state.ending() {
+            Some(_) => catalog.fragile_at_end(),
+            None => self.shared.storage.fragile_checkpoints(),
+        };
+        // An upload may have finished since the last look.
+        found.iter().copied().filter(|&it| Some(it) > catalog.newest_in(Tier::Store)).collect()
     }
 
     /// What an operator should know about stored sums, leaving hosts and checks.

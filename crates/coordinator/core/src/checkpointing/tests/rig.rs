@@ -88,6 +88,7 @@ impl Rig {
             slot: Some(slot),
             alive: true,
             leaving: false,
+            signalled: false,
             absent_for: Duration::ZERO,
             current: true,
             replaces: None,
