@@ -450,8 +450,8 @@ impl Coordinator {
         let Some(run_state) = &self.state.run_state else {
             return Some(Entry::Begin { run, spec });
         };
-        // Only a process that started after the one that last set the spec may amend it. Any other has
-        // an older configuration.
+        // Only a process that started no earlier than the one that last set the spec may amend it. Any
+        // other has an older configuration.
         let newer = self.process_start().filter(|&it| it >= self.state.specified_by);
         let logged = run_state.spec();
         let mut wanted = if newer.is_some() { spec.clone() } else { logged.clone() };
@@ -470,8 +470,7 @@ impl Coordinator {
 
     /// When this process started, once it has caught up with the log.
     pub fn process_start(&self) -> Option<ProcessStart> {
-        let unix_ms = self.config.started_unix_ms;
-        let own = self.started_after_index.map(|after_index| ProcessStart { after_index, unix_ms });
+        let own = self.started_after_index.map(|after_index| ProcessStart { after_index });
         self.earlier_start.or(own)
     }
 

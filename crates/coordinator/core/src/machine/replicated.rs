@@ -40,7 +40,7 @@ impl ReplicatedState {
         let StampedEntry { unix_ms, entry } = stamped;
         self.run_state.iter_mut().for_each(|it| it.stamp(unix_ms));
         self.specified_by = match entry {
-            Entry::Begin { .. } => ProcessStart { after_index: log_id.index, unix_ms: 0 },
+            Entry::Begin { .. } => ProcessStart { after_index: log_id.index },
             Entry::Amend(_, by) => by,
             _ => self.specified_by,
         };

@@ -2,11 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-/// When a coordinator's process started. A later start is greater.
+/// When a coordinator's process started. Two starts with no entry between them are equal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ProcessStart {
     /// The end of the log when the process first caught up with it.
     pub after_index: u64,
-    /// Its wall clock. That decides only between starts with no entry between them, as in a held run.
-    pub unix_ms: u64,
 }
