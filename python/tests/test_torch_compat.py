@@ -22,7 +22,8 @@ _NOT_PYTORCHS = {"_getframe", "_replace", "_ZSt13set_terminatePFvvE", "_distribu
 _NOT_PYTORCHS |= {"_ex_iterable", "_BaseExamplesIterable", "_prepare_ex_iterable_for_iteration"}
 _NOT_PYTORCHS |= {"_model_part_", "_extra_state", "_current_frames", "_steps", "_hparams"}
 _NOT_PYTORCHS |= {"_signal", "_fields", "_make", "_asdict", "_handle", "_start_method", "_exit"}
-_NOT_PYTORCHS |= {"_get_default_tempdir"}
+_NOT_PYTORCHS |= {"_get_default_tempdir", "_example_input_array", "_epoch"}
+_NOT_PYTORCHS |= {"_format_type", "_format_kwargs", "_format_columns"}
 
 
 def names_used(tree: ast.AST) -> Iterator[str]:
