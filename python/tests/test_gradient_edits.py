@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from itertools import pairwise
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 import torch
@@ -16,7 +15,6 @@ import gradient_edits_script
 import spareline
 from cluster import Cluster
 from spareline import heuristics
-from spareline.checks import gradient_edits
 from trainer_faults import add_warmup_pass, use_stub
 
 TROUBLES = Path(__file__).with_name("open_bugs_script.py")
@@ -378,24 +376,17 @@ def test_accumulating_the_gradients_of_concatenated_weights_is_no_edit(is_clippe
     torch.testing.assert_close(model.other, torch.full([1, 2], 0.0 if is_clipped else -2.0))
 
 
-def count_norms(monkeypatch) -> Mock:
-    monkeypatch.setattr(gradient_edits, "_norm", norms := Mock(wraps=gradient_edits._norm))
-    return norms
+@pytest.mark.parametrize("bit", [0, 31])
+@pytest.mark.parametrize("outputs", [1, 4096])
+def test_a_bit_that_flips_in_an_unread_gradient_is_undone(bit, outputs, stub, tmp_path):
+    def flip(run, model, inputs):
+        if run.current_step == 4 and once(tmp_path / "struck"):
+            memory = torch.Tensor.grad.__get__(model.weight).data.view(torch.uint8)
+            memory[0, bit // 8] ^= 1 << bit % 8
 
-
-@pytest.mark.parametrize("is_logged", [False, True])
-def test_only_a_gradient_that_the_script_holds_is_read(is_logged: bool, stub, monkeypatch):
-    def accumulate(run, model, inputs):
-        if run.current_step == 4:
-            norms.reset_mock()
-        for _ in range(7 - run.current_step):
-            model(inputs).sum().backward()
-        if is_logged:
-            assert model.weight.grad.norm() > 0
-
-    norms = count_norms(monkeypatch)
-    assert train(accumulate, zeros()) == USUAL_PASSES
-    assert norms.call_count == 2 * is_logged
+    model = zeros(outputs)
+    assert train(flip, model) == [*USUAL_PASSES, 4]
+    torch.testing.assert_close(model.weight, torch.full([outputs, 2], -1.0))
 
 
 def test_a_step_registers_no_hook_and_leaves_grad_as_it_was(stub):
@@ -502,9 +493,6 @@ def test_a_write_to_a_gradient_that_nobody_holds_never_commits(is_the_script, st
             run._trainer.gradients._rounds._worker.join()
             torch.Tensor.grad.__get__(model[2].weight).data[0, 0] = 1e18
 
-    with pytest.raises(spareline.RestartRequired, match="changed in its memory"):
-        train(strike, model := in_three_buckets())
-    assert model[2].weight.abs().max() < 1e15
     refused = pytest.raises(spareline.BadInputError, match=r"changes the gradient of `2\.weight`")
     with refused if is_the_script else nullcontext():
         train(strike, model := in_three_buckets())

@@ -11,19 +11,22 @@ from torch import Tensor
 import spareline
 from spareline import torch_compat
 
+_FSDP = f"{torch.__path__[0]}/distributed/fsdp/"
 #: This code hands no gradient to the script, and changes one only as autograd would.
-_TRUSTED = (f"{spareline.__path__[0]}/", f"{torch.__path__[0]}/distributed/fsdp/")
+_TRUSTED = (f"{spareline.__path__[0]}/", _FSDP)
 
 #: It gets the parameter, and the file of the code that is about to get or set its gradient.
 OnAccess = Callable[[Tensor, str], None]
+#: FSDP2 is about to add to this parameter's gradient, for which it calls no hook beforehand.
+OnFsdp = Callable[[Tensor], None]
 
 
 class GradientAccess:
-    def __init__(self, parameter_ids: Container[int], on_access: OnAccess) -> None:
-        on_access = torch.compiler.disable(on_access)
+    def __init__(self, parameter_ids: Container[int], on_access: OnAccess, on_fsdp: OnFsdp) -> None:
+        on_access, on_fsdp = torch.compiler.disable(on_access), torch.compiler.disable(on_fsdp)
         torch_compat.never_compile(_Attribute.__get__, _Attribute.__set__, _Attribute.__delete__)
         self._attributes = {
-            name: _Attribute(getattr(Tensor, name), parameter_ids, on_access)
+            name: _Attribute(getattr(Tensor, name), parameter_ids, on_access, on_fsdp)
             for name in torch_compat.GRADIENT_ATTRIBUTES
         }
 
@@ -43,7 +46,10 @@ class GradientAccess:
 class _Attribute:
     """Hides the `grad` that `Tensor` inherits. Who asks the class for it still gets that one."""
 
-    def __init__(self, inherited: Any, parameter_ids: Container[int], on_access: OnAccess) -> None:
+    def __init__(
+        self, inherited: Any, parameter_ids: Container[int], on_access: OnAccess, on_fsdp: OnFsdp
+    ) -> None:
+        self._on_fsdp = on_fsdp
         self._inherited, self._ids, self._on_access = inherited, parameter_ids, on_access
         self._get, self._set = inherited.__get__, inherited.__set__
 
@@ -55,6 +61,8 @@ class _Attribute:
             file = sys._getframe(1).f_code.co_filename
             if not file.startswith(_TRUSTED):
                 self._on_access(tensor, file)
+            elif file.startswith(_FSDP):
+                self._on_fsdp(tensor)
         return gradient
 
     def __set__(self, tensor: Tensor, gradient: Tensor | None) -> None:

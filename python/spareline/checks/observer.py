@@ -67,14 +67,13 @@ class Observer:
         self._task: Task.Compute | None = None
         self._may_repeat = False
         gradients.on_backward = self._after_accumulation
-        gradients.on_late_change = probes.edits.explain_late_change
         if group is not None:
             group.router.before_sum = probes.edits.begin_sum
 
         # What the script and its trainer declare.
         self.watch_loop, self.watch_hooks = body.watch_loop, body.watch_hooks
         self.on_every_host, self.halting = body.on_every_host, body.halting
-        self.linear_edits = probes.edits.declared
+        self.linear_edits = probes.edits.declared_by_script
 
         # What the checks know of the script.
         self.as_in_first_pass, self.may_switch_once = body.as_in_first_pass, body.may_switch_once

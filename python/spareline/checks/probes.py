@@ -8,7 +8,7 @@ All ranks of a group run these passes together, so each decision rests on what `
 
 import math
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from itertools import pairwise
 from typing import Any
 
@@ -61,6 +61,8 @@ class Probes:
         self.handed_in = self.first, 0.0
         #: A list during a pass that may well make the body raise. The observer adds the error.
         self.provoked_errors: list[Exception] | None = None
+        #: What a probe has the body of its pass run in.
+        self.around_body: Callable[[], AbstractContextManager[object]] = nullcontext
 
     @contextmanager
     def body(self, step: int | None) -> Iterator[None]:
@@ -72,6 +74,7 @@ class Probes:
                 watching.enter_context(self.edits.declared())
             if Check.GRADIENT_EDITS.is_on:
                 watching.enter_context(self.edits.body(is_first=not self._has_trained))
+            watching.enter_context(self.around_body())
             yield
         if step is None:
             self._latest = self.sample_gradient()

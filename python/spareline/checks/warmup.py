@@ -11,6 +11,7 @@ from spareline import world
 from spareline.checks import world_probes
 from spareline.checks.body import LoopChecks
 from spareline.checks.doubling import check_doubling
+from spareline.checks.linearity import check_linearity
 from spareline.checks.probes import Probes
 from spareline.checks.requests import Passes
 from spareline.checks.summed_gradients import check_ranks_average
@@ -82,6 +83,8 @@ class WarmupChecks:
         probes, model = self._probes, self._model
         check_unchanged(self._known, self._restore)
         yield from probes.check_warmup()
+        if Check.GRADIENT_EDITS.is_on:
+            yield from check_linearity(probes, self._state, sharding)
         if has_divisor and sharding and Check.SUMMED_GRADIENTS.is_on and not self.may_sum_gradients:
             yield from check_ranks_average(probes, model, sharding)
         if (groups := world.known_groups()) is not None and groups != 1:

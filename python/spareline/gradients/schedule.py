@@ -100,10 +100,6 @@ class Forecast:
         self._passes += 1
         self._history.append(self._arrivals)
 
-    def was_complete(self, bucket: int) -> bool:
-        """Whether the bucket had all of the latest pass's accumulations when it seemed ready."""
-        return bucket not in self._miscounted
-
     def note_guess(self, bucket: int, *, was_right: bool) -> None:
         """Holds back a bucket that the loop has edited, for longer each time that it does."""
         if was_right:
