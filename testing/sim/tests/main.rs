@@ -6,6 +6,7 @@ mod checkpoints;
 mod cordons;
 mod corners;
 mod culprits;
+mod cut_off_leaders;
 mod dead_paths;
 mod drains;
 mod durable_commits;

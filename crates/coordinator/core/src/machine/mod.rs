@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, time::Duration};
 use spareline_consensus::{CommitEvidence, Output, Replica, ReplicaId};
 use spareline_protocol::{
     Down, Hello, Incarnation, LastSeen, LogId, Notice, Now, Refusal, RefusalKind, Request, RunId,
-    Timeouts, Up,
+    Step, Timeouts, Up,
 };
 
 use self::{ending_age::EndingAge, links::HostLinks};
@@ -60,6 +60,8 @@ pub struct Coordinator {
     leadership: Option<Leadership>,
     links: HostLinks,
     leaderless_check_at: Now,
+    /// The step and the term in which it last handed over for the sake of a few hosts.
+    gave_way_in: Option<(Step, u64)>,
     room: Room,
     effects: Vec<Effect>,
 }
@@ -79,6 +81,7 @@ impl Coordinator {
             leadership: None,
             links: HostLinks::default(),
             leaderless_check_at: Now::ZERO,
+            gave_way_in: None,
             room: Room::default(),
             effects: Vec::new(),
         }
@@ -343,13 +346,21 @@ impl Coordinator {
             self.leadership.as_ref().is_some_and(|leadership| now > leadership.since + grace);
         let is_receiving =
             self.leading().is_some_and(|(leader, run_state)| leader.is_receiving(run_state));
-        // A single host justifies a change of leader only if the run is stalled.
         let is_stalled =
             self.leading().is_some_and(|(leader, run_state)| leader.is_stalled(run_state));
         let is_many = count as usize * 4 > self.links.count() && (count > 1 || is_stalled);
-        if is_settled && is_many && !is_receiving {
+        if is_settled && !is_receiving && (is_many || is_stalled && self.take_turn_in_stall()) {
             let _ = self.replica.hand_over(Some(ReplicaId(follower as u32)));
         }
+    }
+
+    /// A few hosts justify a change of leader only if the run is stalled. If no coordinator reaches
+    /// them all, some leader must last long enough to replace them. So each gives way once in a step.
+    fn take_turn_in_stall(&mut self) -> bool {
+        let term = self.leadership.as_ref().map(|it| it.term);
+        let Some(now) = self.run_state().map(RunState::position).zip(term) else { return false };
+        self.gave_way_in.take_if(|(step, _)| *step != now.0);
+        *self.gave_way_in.get_or_insert(now) == now
     }
 
     /// Processes the leader's actions and the replica's outputs until neither has any left. Each
