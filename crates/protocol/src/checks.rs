@@ -33,7 +33,7 @@ impl Default for CheckPolicy {
         Self {
             skip_budget: 0.01,
             outlier_factor: 10.0,
-            sample_share: 0.001,
+            sample_share: 0.002,
             tolerance: None,
             max_loss: None,
             loss_spike_factor: None,

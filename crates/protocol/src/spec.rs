@@ -149,14 +149,11 @@ pub enum StoredSumsMode {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Reduction {
-    /// The run's first commit chooses: `Backend` if that is NCCL and the kernels have shown noise, or
-    /// else `Ordered`.
+    /// `Ordered`, unless an earlier release has chosen `Backend` for this run.
     #[default]
     Auto,
     /// In ascending order of group, so that computing a step again can give the same bits, and any
-    /// flipped bit on the network shows. It is not the default, because with noisy kernels on NCCL it
-    /// connects all groups for a replay that is inexact anyway. Choose it there for its stronger check.
-    /// See `journal/two-reductions.md`.
+    /// flipped bit on the network shows. See `journal/two-reductions.md`.
     Ordered,
     /// By the all-reduce of NCCL or Gloo, which has two peers and keeps a full link busier. It is not
     /// the default, because its order differs between communicators, so that a step without its sum is

@@ -226,12 +226,13 @@ fn a_group_without_a_batch_confirms_an_outlier_in_a_replay() {
     world.inflict(Fault::BadBatch(GroupId(0), Flaw::Outlier), Duration::ZERO);
     // The limits forget the outlier over a few hundred steps.
     (0..6).for_each(|_| drop(commit(&mut world, 60)));
+    let retries = world.run_state().unwrap().reviews().counts.retries;
     world.host_nodes().for_each(|node| world.inflict(crash(node), Duration::from_secs(1)));
     let has_replayed = |world: &World| {
         world.run_state().is_some_and(|it| it.restore().0 == 1 && it.position() > Step(8))
     };
     assert_eq!(world.run_until(Duration::from_secs(30), has_replayed), Ok(true));
-    assert_eq!(world.run_state().unwrap().reviews().counts.retries, 0);
+    assert_eq!(world.run_state().unwrap().reviews().counts.retries, retries);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The simulator's tests are one program, since each further one would be linked by itself.
 
+mod arithmetic;
 mod bad_data;
 mod blocks;
 mod checkpoints;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{Command, CordonChange, GroupId, Step, StoredSumsMode};
+use spareline_protocol::{Command, CordonChange, GroupId, Step};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Shape, World};
 
 fn crash(node: Node, disk: Disk) -> Fault {
@@ -129,23 +129,6 @@ fn a_return_over_a_slow_link_costs_under_30_s() {
     assert_eq!(world.run_state().unwrap().participants().len(), 2);
 }
 
-/// Nobody checks a step that a replay computes again, so its difference is put down to the script.
-#[test]
-#[should_panic(expected = "faulty-replayer")]
-fn one_faulty_machine_does_not_halt_a_replay() {
-    let mut shape = Shape::plain(4, 1);
-    shape.spec.stored_sums = StoredSumsMode::Off;
-    let mut world = at_step(Shape { spares_per_domain: 0, ..shape }, 0, 5);
-    let faulty = holder(&world, "g1r0");
-    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Kept), secs(1)));
-    world.inflict(Fault::Scale(faulty, 1), FOR_GOOD);
-    world.expect_halt();
-    let goes_on = commits_within(&mut world, secs(120));
-    let ending = format!("{:?}", world.run_state().unwrap().ending());
-    assert!(!ending.contains("gave other gradients"), "faulty-replayer");
-    assert!(goes_on);
-}
-
 /// The log does not say since when the run has waited for the machines that have its sums.
 #[test]
 #[should_panic(expected = "wait-begins-anew")]
@@ -207,4 +190,24 @@ fn a_lead_that_stops_receiving_gets_no_member_blamed() {
             |it: &Change| matches!(it, Change::Fault { slot: Some(slot), .. } if slot.rank.0 > 0);
         assert!(!world.take_changes().iter().any(blames_member), "deaf-lead");
     }
+}
+
+/// Only a second pass shows an error that keeps the norm, and most steps have none.
+#[test]
+#[should_panic(expected = "9c8-K18")]
+fn a_wrong_sign_does_not_commit_between_two_samples() {
+    let mut world = at_step(Shape::plain(3, 1), 0, 5);
+    world.inflict(Fault::WrongSign(holder(&world, "g0r0")), FOR_GOOD);
+    assert_eq!(world.run_for(secs(5)), Ok(()), "9c8-K18");
+}
+
+/// No machine that computes the batch gets the right gradient.
+#[test]
+#[should_panic(expected = "9c8-K99")]
+fn an_error_that_all_machines_share_does_not_commit() {
+    let mut shape = Shape::plain(2, 1);
+    shape.spec.checks.sample_share = 1.0;
+    let mut world = at_step(shape, 0, 5);
+    world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
+    assert_eq!(world.run_for(secs(60)), Ok(()), "9c8-K99");
 }

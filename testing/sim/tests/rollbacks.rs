@@ -130,9 +130,9 @@ fn the_backends_sum_is_not_computed_again_even_from_exact_passes() {
 }
 
 #[test]
-fn only_noisy_kernels_make_a_run_choose_the_backends_sum_and_it_keeps_its_choice() {
+fn a_new_run_uses_the_backends_sum_only_if_it_is_told_to() {
     for (reduction, determinism, uses_backend) in [
-        (Reduction::Auto, Determinism::Never, true),
+        (Reduction::Auto, Determinism::Never, false),
         (Reduction::Auto, Determinism::Always, false),
         (Reduction::Ordered, Determinism::Never, false),
         (Reduction::Backend, Determinism::Always, true),

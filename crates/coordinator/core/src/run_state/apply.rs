@@ -453,7 +453,10 @@ impl RunState {
                 self.reviews.await_data(review == Review::AwaitData);
                 if let Review::Dispute(opinions) = &review {
                     for opinion in opinions {
-                        self.assignments.owe_check(opinion.by);
+                        // Nobody could ever give a lone group that check.
+                        if participants.len() > 1 {
+                            self.assignments.owe_check(opinion.by);
+                        }
                         self.reviews.note_opinion(opinion.clone());
                     }
                 } else {

@@ -21,6 +21,8 @@ const MEAN_STEPS: f64 = 16.0;
 const SHIFT_MAX: f64 = 2.0;
 /// An outlier among ordinary gradients widens it by this factor, so only outliers that recur count.
 const WIDENING: f64 = 1.05;
+/// A lone group's outliers are forgotten after this many steps without one.
+const LONE_OUTLIER_STEPS: u32 = 1_000;
 const OPINIONS_KEPT_MAX: usize = 64;
 
 /// What the leader has decided about the gradients of the step in flight.
@@ -176,12 +178,55 @@ pub struct Baseline {
     pub loss: Option<f64>,
     /// The mean of each step's largest norm.
     pub grad_norm: Option<f64>,
+    /// The norms since two groups last trained together.
+    #[serde(default)]
+    pub lone: LoneNorms,
+}
+
+/// What a group that trains alone is measured against. It may be faulty, so no other group is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LoneNorms {
+    usual: Option<(f64, f64)>,
+    /// The smallest and the largest norm in the steps that have committed with an outlier.
+    outliers: Option<(f64, f64)>,
+    steps_without_outlier: u32,
+}
+
+impl LoneNorms {
+    /// Whether an outlier of about this size has committed lately. Data that keeps giving such ones
+    /// would otherwise cost a resync for each.
+    pub fn has_had_outlier(&self, norm: f64) -> bool {
+        self.outliers.is_some_and(|it| (it.0 / SHIFT_MAX..=it.1 * SHIFT_MAX).contains(&norm))
+    }
+
+    fn update(&mut self, range: (f64, f64), norms @ (low, high): (f64, f64), factor: f64) {
+        // One spike would otherwise lift the lower end above the ordinary steps that follow it.
+        let capped = (low.min(range.1), high);
+        self.usual = Some((lower_end(range.0, capped, factor), upper_end(range.1, norms, factor)));
+        self.steps_without_outlier = self.steps_without_outlier.saturating_add(1);
+        if low * factor < range.0 || high > range.1 * factor {
+            let (lowest, highest) = self.outliers.unwrap_or(norms);
+            self.outliers = Some((lowest.min(low), highest.max(high)));
+            self.steps_without_outlier = 0;
+        }
+        self.outliers.take_if(|_| self.steps_without_outlier > LONE_OUTLIER_STEPS);
+    }
 }
 
 impl Baseline {
+    /// The range that outliers are measured against.
+    pub fn usual_norms(&self, is_alone: bool) -> Option<(f64, f64)> {
+        self.lone.usual.filter(|_| is_alone).or(self.batch_norms)
+    }
+
     /// The figures of a single step.
     pub fn of_step(batch_norms: Option<(f64, f64)>, loss: Option<f32>) -> Self {
-        Self { batch_norms, loss: loss.map(f64::from), grad_norm: batch_norms.map(|it| it.1) }
+        Self {
+            batch_norms,
+            loss: loss.map(f64::from),
+            grad_norm: batch_norms.map(|it| it.1),
+            lone: LoneNorms::default(),
+        }
     }
 
     /// Takes in the same figures for a step that has committed. `factor` is `outlier_factor`.
@@ -190,11 +235,13 @@ impl Baseline {
         match step.batch_norms {
             // A machine that trains alone may be faulty, so it must not decide what is ordinary. It
             // can only show that the range no longer says so.
-            Some((low, high)) if is_alone => {
+            Some(norms @ (low, high)) if is_alone => {
+                self.lone.update(self.usual_norms(true).unwrap_or(norms), norms, factor);
                 self.batch_norms.take_if(|it| low * factor < it.0 || high > it.1 * factor);
             }
             Some(norms) => {
                 let range = self.batch_norms.unwrap_or(norms);
+                self.lone = LoneNorms::default();
                 self.batch_norms =
                     Some((lower_end(range.0, norms, factor), upper_end(range.1, norms, factor)));
             }

@@ -40,9 +40,14 @@ pub struct Impasse {
 pub(super) struct Rollbacks {
     /// Of the steps whose digests the log keeps, and of each step with which a replay can begin.
     pub passes: BTreeMap<Step, LoggedPasses>,
+    /// A [`seal`] for each step up to the last that was computed. Earlier releases have kept none.
+    #[serde(default)]
+    seals: Vec<u32>,
+    #[serde(default)]
+    first_sealed: Step,
     /// Whether a pass of the latest step was declared noisy.
     pub is_noisy: bool,
-    /// Whether a pass of the first step asked for the backend's all-reduce. `None` before that step.
+    /// Whether `"auto"` has chosen the backend's all-reduce, which only earlier releases did.
     #[serde(default)]
     pub wants_backend: Option<bool>,
     pub impasse: Option<Impasse>,
@@ -66,7 +71,25 @@ pub(super) struct Rollbacks {
     pub ended_at: Step,
 }
 
+/// What the log keeps of a step's passes for the whole run.
+pub(super) fn seal(fingerprint: Digest, extras: Digest) -> u32 {
+    let hash = mix(fingerprint.0, extras.0);
+    (hash ^ hash >> 32) as u32
+}
+
 impl Rollbacks {
+    pub fn seal_of(&self, step: Step) -> Option<u32> {
+        self.seals.get(step.0.checked_sub(self.first_sealed.0)? as usize).copied()
+    }
+
+    /// A rewind's step has no passes, and gets the seal of the next.
+    pub fn note_seal(&mut self, step: Step, seal: u32) {
+        if self.seals.is_empty() {
+            self.first_sealed = step;
+        }
+        self.seals.resize((step.0 - self.first_sealed.0) as usize + 1, seal);
+    }
+
     /// An order is meant for one loss of the state, and must not lift the bounds and waits of the
     /// next. Until then it stands, because the replay's last state has yet to be compared.
     pub fn note_replay(&mut self, is_restore: bool, is_at_last_commit: bool) {

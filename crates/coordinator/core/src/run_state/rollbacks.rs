@@ -10,7 +10,7 @@ use spareline_protocol::{
     Refusal, Rewind, Step, StoredSumsMode, SumHandling, Summary,
 };
 
-use super::{Change, Impasse, LoggedPasses, Role, RunState, Site};
+use super::{Change, Impasse, LoggedPasses, Role, RunState, Site, rollback_state::seal};
 
 /// A fault that comes back at the same update would otherwise be rolled back without end.
 const ROLLBACKS_FROM_ONE_UPDATE_MAX: usize = 3;
@@ -19,6 +19,20 @@ impl RunState {
     /// What the passes of a committed step first came to, if that is still kept.
     pub fn logged_passes(&self, step: Step) -> Option<&LoggedPasses> {
         self.rollbacks.passes.get(&step)
+    }
+
+    /// Whether the step in flight was committed with passes that have these hashes, if that is known.
+    pub fn are_passes_as_logged(&self, fingerprint: Digest, extras: Digest) -> Option<bool> {
+        let step = self.position.next();
+        let Some(logged) = self.logged_passes(step) else {
+            return self.rollbacks.seal_of(step).map(|it| it == seal(fingerprint, extras));
+        };
+        // Where the log lacks a hash, only the digests that the replay comes to can show a difference.
+        let is_digested = !self.steps.is_undigested(step);
+        Some(
+            logged.fingerprint == fingerprint
+                && logged.extras.map_or(is_digested, |it| it == extras),
+        )
     }
 
     /// The step that the replay can neither load nor compute. The run is paused meanwhile.
@@ -248,10 +262,10 @@ impl RunState {
         let norms = passes.iter().map(|(_, it)| it.norm_squared.sqrt()).collect();
         let (steps, catalog, it) = (&self.steps, &self.catalog, &mut self.rollbacks);
         let samples = passes.iter().map(|it| it.1).sum::<Summary>().samples;
+        it.note_seal(steps.last(), seal(fingerprint, LoggedPasses::extras_of(passes)));
         let extras = Some(LoggedPasses::extras_of(passes));
         it.passes.insert(steps.last(), LoggedPasses { fingerprint, extras, norms, samples });
         it.is_noisy = passes.iter().any(|(_, it)| it.may_be_noisy);
-        it.wants_backend.get_or_insert(passes.iter().any(|(_, it)| it.wants_backend));
         let begins_replay = |step: Step| {
             let mut starts = catalog.iter().map(|it| it.step).chain([Step(0)]);
             starts.any(|it| steps.rewinds().resumes_at(it).next() == step)

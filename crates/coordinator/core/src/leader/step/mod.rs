@@ -160,7 +160,7 @@ impl StepInFlight {
             }
             DigestCheck::Agreed(_) if review::is_in_extra_step(run_state) => Entry::StopAfter(step),
             DigestCheck::Agreed(_)
-                if let Some(it) = replays::check_recomputed(run_state, results) =>
+                if let Some(it) = replays::check_recomputed(cx.view(), results) =>
             {
                 // The time of the passes must not count as time spent waiting for the sum.
                 cx.storage.sums.reset_wait();

@@ -23,7 +23,7 @@ use spareline_protocol::{
 
 use self::{
     fatal_batches::FatalBatches,
-    review::{Need, StepResults},
+    review::{Need, SAMPLE_COST_MAX, StepResults},
     streams::StuckStreams,
     withholding::Withholding,
 };
@@ -38,8 +38,8 @@ use crate::run_state::{Change, Entry, Membership, Review, RunState};
 
 /// A sampled step repeats the pass and the exchange, and other groups' batches are slower to load.
 const SAMPLE_COST_GUESS: f64 = 1.5;
-/// A fault during a sampled step must not put off the next sample without end.
-const SAMPLE_COST_MAX: f64 = 200.0;
+/// To seek in another group's stream may take much longer than a pass.
+const SAMPLE_COST_OF_STREAM_MAX: f64 = 200.0;
 
 pub(super) struct Verification {
     fatal_batches: FatalBatches,
@@ -47,6 +47,8 @@ pub(super) struct Verification {
     withholding: Withholding,
     /// How many steps' time the last sampled step cost beyond its own.
     sample_cost: f64,
+    /// The same before any bound.
+    measured_cost: f64,
     /// The state that `last_vote` was last asked about, and since when.
     last_vote_began: Option<((RestoreId, Step), Now)>,
 }
@@ -103,7 +105,12 @@ impl Verification {
     /// Records how long the step that is about to commit has taken, and how long steps usually do.
     pub fn note_step(&mut self, run_state: &RunState, took: Duration, usual: Duration) {
         if run_state.reviews().sampled_at == run_state.position().next() && !usual.is_zero() {
-            self.sample_cost = (took.div_duration_f64(usual) - 1.0).clamp(1.0, SAMPLE_COST_MAX);
+            let cost = took.div_duration_f64(usual) - 1.0;
+            // A fault makes one sample slow, and a stream that is slow to seek in makes each one so.
+            let before = std::mem::replace(&mut self.measured_cost, cost);
+            let of_stream = before.clamp(SAMPLE_COST_MAX, SAMPLE_COST_OF_STREAM_MAX);
+            let max = if run_state.reads_a_stream() { of_stream } else { SAMPLE_COST_MAX };
+            self.sample_cost = cost.clamp(1.0, max);
         }
     }
 
@@ -127,6 +134,7 @@ impl Verification {
             streams: StuckStreams::default(),
             withholding: Withholding::default(),
             sample_cost: SAMPLE_COST_GUESS,
+            measured_cost: SAMPLE_COST_GUESS,
             last_vote_began: None,
         }
     }

@@ -3,13 +3,16 @@
 
 use spareline_protocol::{Rank, Refusal};
 
-use super::review::{StepResults, apart};
-use crate::run_state::{Entry, Impasse, LoggedPasses, RunState};
+use super::review::{StepResults, check_replayed, has_changed};
+use crate::{
+    leader::View,
+    run_state::{Entry, Impasse, LoggedPasses, RunState},
+};
 
 /// What the run does instead of a commit, if the round has computed a committed step again and has not
 /// got its very bits.
-pub(crate) fn check_recomputed(run_state: &RunState, results: &StepResults) -> Option<Entry> {
-    let (spec, step) = (run_state.spec(), run_state.position().next());
+pub(crate) fn check_recomputed(view: View, results: &StepResults) -> Option<Entry> {
+    let (run_state, step) = (view.run_state, view.run_state.position().next());
     if step > run_state.committed() || run_state.sum_handling().is_load() {
         return None;
     }
@@ -17,28 +20,20 @@ pub(crate) fn check_recomputed(run_state: &RunState, results: &StepResults) -> O
     if crate::sabotage::Safeguard::ExactReplay.is_removed() {
         return None;
     }
-    let (logged, passes) = (run_state.logged_passes(step), results.passes());
-    // Where the log lacks a hash, only the digests that the replay comes to can show a difference.
-    let is_digested = !run_state.steps().is_undigested(step);
-    let are_passes_exact = match logged {
-        Some(logged) => {
-            logged.fingerprint == results.fingerprint()
-                && logged.extras.map_or(is_digested, |it| it == LoggedPasses::extras_of(&passes))
-        }
-        // The replay is from far back.
-        None => is_digested && !passes.iter().any(|it| it.1.may_be_noisy),
-    };
+    let passes = results.passes();
+    let extras = LoggedPasses::extras_of(&passes);
+    // Earlier releases have kept nothing of a step far back. Only later digests can show a difference.
+    let is_left_to_digests =
+        || !run_state.steps().is_undigested(step) && !passes.iter().any(|it| it.1.may_be_noisy);
+    let are_passes_exact = run_state
+        .are_passes_as_logged(results.fingerprint(), extras)
+        .unwrap_or_else(is_left_to_digests);
     // The same gradients may add up to other bits in the backend's own order.
     if are_passes_exact && !run_state.uses_backend() {
         return None;
     }
-    let mut norms = logged.iter().flat_map(|it| &it.norms).zip(&passes);
-    let are_settings_newer = run_state.settings_versions().iter().any(|it| it.after >= step);
-    let has_changed = !are_settings_newer
-        && norms.any(|(&first, (_, it))| {
-            apart(it.norm_squared.sqrt(), first) > spec.checks.tolerance_for(it.may_be_noisy)
-        });
-    Some(Entry::Inexact(Impasse { step, has_changed }))
+    let impasse = Impasse { step, has_changed: has_changed(run_state, results) };
+    check_replayed(view, results).or(Some(Entry::Inexact(impasse)))
 }
 
 /// What the run does when a whole lane has replayed a step to another state than the log has.

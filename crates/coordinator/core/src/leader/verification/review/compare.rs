@@ -139,9 +139,9 @@ pub struct Limits {
     pub norm_min: f64,
     pub norm_max: f64,
     pub tolerance: f64,
-    /// How close two outliers must be to need no third. Its default is narrow whatever the kernels,
+    /// That of exact kernels. Two outliers need a third unless they are as close, whatever the kernels,
     /// because two bad machines can be off by similar factors.
-    pub outlier_tolerance: f64,
+    pub narrow_tolerance: f64,
 }
 
 impl Limits {
@@ -162,14 +162,15 @@ impl Limits {
         wrong.norm().is_none() || self.is_plausible(right) && self.differ_grossly(wrong, right)
     }
 
+    /// A third host's noise does not widen the bound between two that have exact kernels.
     pub fn agree(&self, a: &GroupResult, b: &GroupResult) -> bool {
-        a.error(b) <= self.tolerance
+        a.error(b) <= if a.is_exact_like(b) { self.narrow_tolerance } else { self.tolerance }
     }
 
     /// Whether these two alone show that their result is right.
     fn confirm(&self, a: &GroupResult, b: &GroupResult) -> bool {
         let is_ordinary = self.is_plausible(a) || self.is_plausible(b);
-        a.error(b) <= if is_ordinary { self.tolerance } else { self.outlier_tolerance }
+        if is_ordinary { self.agree(a, b) } else { a.error(b) <= self.narrow_tolerance }
     }
 }
 
@@ -293,7 +294,7 @@ mod tests {
             let agree = |noisy| {
                 let tolerance = CheckPolicy::default().tolerance_for(noisy);
                 let limits =
-                    Limits { norm_min: 0.1, norm_max: 100.0, tolerance, outlier_tolerance: 0.01 };
+                    Limits { norm_min: 0.1, norm_max: 100.0, tolerance, narrow_tolerance: 0.01 };
                 limits.agree(&sharded(count, noisy, edit), &sharded(count, noisy, |_| {}))
             };
             assert_eq!([false, true].map(agree), expected, "{name}");
@@ -303,11 +304,20 @@ mod tests {
     #[test]
     fn outliers_that_are_three_percent_apart_do_not_confirm_each_other() {
         let limits =
-            Limits { norm_min: 0.1, norm_max: 10.0, tolerance: 0.05, outlier_tolerance: 0.01 };
-        let result = |value| GroupResult::new(GroupId(0), vec![of(value)]);
+            Limits { norm_min: 0.1, norm_max: 10.0, tolerance: 0.05, narrow_tolerance: 0.01 };
+        let noisy = |value| Summary { may_be_noisy: true, ..of(value).summary().unwrap() };
+        let result = |value| GroupResult::new(GroupId(0), vec![noisy(value).into()]);
         let finding = |size: f64| compare(&[result(size), result(size * 1.03)], limits);
         assert_eq!([1.0, 9.9, 1e3].map(finding), [Confirmed, Confirmed, Doubtful]);
         assert_eq!(compare(&[1e3, 1.03e3, 1.0301e3].map(result), limits), Confirmed, "three do");
+    }
+
+    #[test]
+    fn a_noisy_host_does_not_widen_the_bound_between_two_exact_ones() {
+        let limits =
+            Limits { norm_min: 0.1, norm_max: 10.0, tolerance: 0.05, narrow_tolerance: 0.01 };
+        let results = [1.0, 1.03].map(|it| GroupResult::new(GroupId(0), vec![of(it)]));
+        assert_eq!(compare(&results, limits), Doubtful);
     }
 
     #[test]
@@ -346,7 +356,7 @@ mod tests {
             ("all differ", &[of(1.0), of(1.1), of(1.2)], Inconclusive),
             ("noise near the tolerance convicts nobody", &[of(1.0), of(1.02), of(1.028)], Noise),
         ];
-        let limits = Limits { norm_min: 0.1, norm_max: 10.0, tolerance: 0.01, outlier_tolerance: 0.01 };
+        let limits = Limits { norm_min: 0.1, norm_max: 10.0, tolerance: 0.01, narrow_tolerance: 0.01 };
         for (name, outcomes, expected) in rows {
             let result = |(&it, by)| GroupResult::new(GroupId(by), vec![it]);
             let results: Vec<_> = outcomes.iter().zip(0..).map(result).collect();

@@ -14,13 +14,16 @@
 //!
 //! `results` collects the reports, `verdict` says where each batch stands, `dispute` settles what no
 //! majority does, `repeats` says whether passes repeat, `logged` compares new processes with the log,
-//! `trial` does so with an older group beside its pass, and [`review`] chooses the one thing that the step needs next.
+//! `trial` does so with an older group beside its pass, `lone` and `replayed` check a lone group and a
+//! replay, and [`review`] chooses the one thing that the step needs next.
 
 mod compare;
 mod dispute;
 mod logged;
+mod lone;
 mod opinions;
 mod repeats;
+mod replayed;
 mod results;
 mod sampling;
 mod trial;
@@ -33,23 +36,23 @@ use std::{
 
 use spareline_protocol::{Check, Ending, GroupId, GroupSet, Refusal, RefusalKind, TroubleKind};
 
+use self::{
+    compare::{RESULTS_MAX, tolerance_advice},
+    dispute::DISPUTES_LOGGED_MAX,
+    lone::SPARE_PATIENCE,
+    repeats::Repeats,
+    results::Batch,
+    sampling::is_new,
+    verdict::{Verdict, is_on_probation},
+};
 pub(crate) use self::{
-    compare::apart,
     logged::{
         are_passes_under_way, awaits_next_pass, compare_next_passes, compare_with_log,
         is_in_extra_step, log_next_passes,
     },
     results::StepResults,
-    sampling::has_new_beside_old,
+    sampling::{SAMPLE_COST_MAX, has_new_beside_old},
     trial::{keep_an_older_group, passed, trials, trials_after_pause},
-};
-use self::{
-    compare::{RESULTS_MAX, tolerance_advice},
-    dispute::DISPUTES_LOGGED_MAX,
-    repeats::Repeats,
-    results::Batch,
-    sampling::is_new,
-    verdict::{Verdict, is_on_probation},
 };
 use crate::{
     leader::{
@@ -68,8 +71,6 @@ use crate::{
 
 const BACK_OFF_MIN: Duration = Duration::from_millis(250);
 const BACK_OFF_MAX: Duration = Duration::from_secs(4);
-/// While a spare gets ready to settle a dispute, the run waits this many times `step_retry_s`.
-const SPARE_PATIENCE: u32 = 10;
 /// If no batch works, the run halts after this many times `step_retry_s`, and this many controls.
 const CONTROL_PATIENCE: u32 = 10;
 const CONTROLS_MIN: u32 = 8;
@@ -92,6 +93,20 @@ pub(crate) fn review(view: View, step: &StepResults) -> Need {
     if let Some(entry) = end_of_stream(view, step).or_else(|| trial::end_after_failure(view, step))
     {
         return Need::Entry(Box::new(entry));
+    }
+    let faults = [replayed::faults(view, step), lone::faults(view, step)].concat();
+    if !faults.is_empty() {
+        let (confirmed, inconclusive) = Default::default();
+        return Need::Entry(Box::new(entry(
+            view,
+            Review::Close { confirmed, inconclusive },
+            &faults,
+        )));
+    }
+    match lone::review(view, step) {
+        Some(lone::Next::Time) => return Need::Time,
+        Some(lone::Next::Entry(entry)) => return Need::Entry(entry),
+        None => {}
     }
     let verdicts = Verdicts::of(view, step);
     let entry = verdicts
@@ -616,9 +631,21 @@ pub(crate) fn sample(view: View, step: &StepResults, cost: f64, has_time: bool) 
     })
 }
 
+/// Has other groups compute the batches of a replayed step that has not come to the logged bits.
+pub(crate) fn check_replayed(view: View, step: &StepResults) -> Option<Entry> {
+    let checks = replayed::missing_checks(view, step);
+    (!checks.is_empty()).then(|| entry(view, Review::Check(checks), &[]))
+}
+
+/// Whether a replayed step has norms that are further from the logged ones than `tolerance` allows.
+pub(crate) fn has_changed(run_state: &RunState, step: &StepResults) -> bool {
+    step.batches.iter().any(|it| replayed::has_changed(run_state, it, it.own()))
+}
+
 /// Has spares get ready for the slots in which they are to settle a dispute. This blames nobody.
 pub(crate) fn wants_spares(view: View) -> impl Iterator<Item = Suspicion> {
-    dispute::hosts_to_replace(view).into_iter().map(|host| Suspicion {
+    let hosts = [dispute::hosts_to_replace(view), lone::hosts_to_replace(view)].concat();
+    hosts.into_iter().map(|host| Suspicion {
         fault: Fault::new(host, Cause::Miscomputed),
         severity: Severity::Slow,
     })

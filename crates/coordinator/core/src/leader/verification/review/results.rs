@@ -91,7 +91,10 @@ impl StepResults {
         let reviews = view.run_state.reviews();
         reviews.checks.iter().try_for_each(|&check| checked(view, check).map(drop))?;
         // In a round with an exchange, totals would tell the review nothing before the last vote.
+        // A group that replays alone may have to be compared with its own next try.
         let takes_totals = reviews.opinions.is_empty()
+            && (view.run_state.participants().len() > 1
+                || view.run_state.position() == view.run_state.committed())
             && reviews.next_passes.is_empty()
             && (view.votes().is_complete() || view.run_state.is_only_for_checks());
         let batch = |it: (Part, _)| {
@@ -166,8 +169,7 @@ impl StepResults {
 
     /// See [`VoteResult::fingerprint`](crate::run_state::VoteResult::fingerprint).
     pub fn fingerprint(&self) -> Digest {
-        let passes = self.batches.iter().filter_map(|batch| batch.own().pass.as_ref());
-        Digest(passes.map(|it| it.fingerprint).fold(0, mix))
+        fingerprint_of(self.batches.iter().map(Batch::own))
     }
 
     /// See [`VoteResult::passes`](crate::run_state::VoteResult::passes).
@@ -193,6 +195,10 @@ impl StepResults {
         let norms = self.batches.iter().filter_map(|batch| batch.own().norm());
         norms.clone().reduce(f64::min).zip(norms.reduce(f64::max))
     }
+}
+
+pub fn fingerprint_of<'a>(results: impl Iterator<Item = &'a GroupResult>) -> Digest {
+    Digest(results.filter_map(|it| it.pass.as_ref()).map(|it| it.fingerprint).fold(0, mix))
 }
 
 /// Adds what groups on trial have made of the batches of groups on probation. Only an ordinary result
@@ -307,7 +313,7 @@ pub fn limits(view: View, batches: &[Batch]) -> (Limits, bool) {
         norm_min: 0.0,
         norm_max: f64::INFINITY,
         tolerance: policy.tolerance_for(may_be_noisy),
-        outlier_tolerance: policy.tolerance_for(false),
+        narrow_tolerance: policy.tolerance_for(false),
     };
     let factor = policy.outlier_factor;
     let around = |(low, high): (f64, f64)| Limits {
@@ -315,9 +321,10 @@ pub fn limits(view: View, batches: &[Batch]) -> (Limits, bool) {
         norm_max: high * factor,
         ..none
     };
+    let is_alone = view.run_state.participants().len() == 1;
     if factor == 0.0 {
         return (none, false);
-    } else if let Some(usual) = view.run_state.reviews().baseline.batch_norms {
+    } else if let Some(usual) = view.run_state.reviews().baseline.usual_norms(is_alone) {
         return (around(usual), false);
     }
     let mut norms: Vec<_> = batches.iter().filter_map(|batch| batch.own().norm()).collect();

@@ -16,8 +16,8 @@ use crate::{
     run_state::{Review, RunState},
 };
 
-/// Early samples put the next one off by at most this many intervals.
-const DEBT_INTERVALS_MAX: u64 = 4;
+/// Neither a slow sample nor early ones put the next off for longer than one of this cost does.
+pub const SAMPLE_COST_MAX: f64 = 4.0;
 
 /// The sample that this step should have, if any. A sampled step takes `cost` steps longer than others.
 pub fn sample(view: View, cost: f64, has_time: bool) -> Option<Review> {
@@ -27,8 +27,9 @@ pub fn sample(view: View, cost: f64, has_time: bool) -> Option<Review> {
     if run_state.position() < run_state.committed() || run_state.participants().len() < 2 {
         return None;
     }
-    let interval = cost / share - cost;
-    let due_in = due_in(interval, reviews.sampled_early_by, since);
+    let interval = |cost: f64| (cost / share - cost).ceil() as u64;
+    let longest = interval(cost.max(SAMPLE_COST_MAX));
+    let due_in = due_in(interval(cost), longest, reviews.sampled_early_by, since);
     let is_owed = has_new_beside_old(view) && !has_compared_the_new(view);
     // A sample would give the groups on trial their own batches, and so take two more passes.
     let has_time = has_time && (reviews.on_trial.is_empty() || samples_every_step(run_state));
@@ -81,12 +82,8 @@ pub fn missing_links(view: View) -> Vec<Check> {
 }
 
 /// The steps until the next sample. `early_by` may stem from a much longer interval than today's.
-fn due_in(interval: f64, early_by: u64, since: u64) -> u64 {
-    let steps = interval.ceil() as u64;
-    early_by
-        .min(steps.saturating_mul(DEBT_INTERVALS_MAX))
-        .saturating_add(steps)
-        .saturating_sub(since)
+fn due_in(interval: u64, longest: u64, early_by: u64, since: u64) -> u64 {
+    early_by.saturating_add(interval).min(longest).saturating_sub(since)
 }
 
 /// Only a script has settings. The simulated workload keeps nothing outside the run's state.
@@ -115,8 +112,8 @@ mod tests {
 
     #[test]
     fn a_tiny_share_neither_overflows_nor_outlasts_its_correction() {
-        let early_by = due_in(1e20, 0, 10);
-        assert_eq!(due_in(1e20, early_by, 10), u64::MAX - 10);
-        assert_eq!(due_in(100.0, early_by, 500), 0);
+        let early_by = due_in(u64::MAX, u64::MAX, 0, 10);
+        assert_eq!(due_in(u64::MAX, u64::MAX, early_by, 10), u64::MAX - 10);
+        assert_eq!(due_in(100, 400, early_by, 500), 0);
     }
 }

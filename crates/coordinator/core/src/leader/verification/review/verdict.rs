@@ -189,7 +189,7 @@ impl Verdict {
         }
     }
 
-    /// A group that trains alone has nobody to be compared with, so its outliers commit.
+    /// The outliers of a group that trains alone have been through `lone`.
     fn without_opinion(view: View, step: &StepResults, own: &GroupResult) -> Self {
         let is_alone = view.run_state.participants().len() == 1;
         let is_usable = step.limits.is_plausible(own) || is_alone && own.norm().is_some();
@@ -243,7 +243,7 @@ pub fn is_on_probation(view: View, group: GroupId) -> bool {
 
 /// Blames those hosts of `wrong` whose outcome differs from the right one. The result may be from an
 /// earlier try, and they may have left their slots.
-fn blame(view: View, batch: &Batch, wrong: &Opinion, right: &Opinion) -> Vec<Fault> {
+pub fn blame(view: View, batch: &Batch, wrong: &Opinion, right: &Opinion) -> Vec<Fault> {
     let (run_state, is_newer) = (view.run_state, dispute::is_older(right, [wrong]));
     let (hosts, wrong, right) = (&wrong.hosts, &wrong.result(), &right.result());
     // One rank's exception leaves the other ranks of its group with a gradient of no meaning.
