@@ -91,6 +91,7 @@ def test_what_a_validation_keeps_has_all_batches(shared, tmp_path, kept_in: str)
     options = {"max_steps": 12, "num_sanity_val_steps": 0}
     lightning_script.fit(lightning_script.build(SparelineStrategy(), tmp_path, **options), model)
     assert model.confusion.confmat.sum() + len(model.labels) + len(file.read_text()) == 16
+    assert not shared
 
 
 def test_a_limit_of_batches_counts_for_each_group(stub, monkeypatch, tmp_path):
