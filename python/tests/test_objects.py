@@ -1,6 +1,6 @@
 """An object collective unpickles only what a rank of the group has sent."""
 
-from cluster import Cluster
+from cluster import PATIENCE_S, Cluster
 
 SCRIPT = """
 import os, pickle, signal, sys
@@ -28,6 +28,21 @@ else:
 signal.pause()
 """
 
+LOOP = """
+import spareline, torch
+import torch.distributed as dist
+from torch.distributed.fsdp import fully_shard
+
+spareline.init_process_group("gloo")
+model = fully_shard(torch.nn.Linear(4, 2), mesh=dist.init_device_mesh("cpu", (2,)))
+run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+for batch in run.batches(lambda _: torch.randn(2, 4), steps=2):
+    dist.all_gather_object(gathered := [None, None], "x" * 99 * dist.get_rank())
+    assert gathered == ["", "x" * 99]
+    dist.all_reduce(tokens := torch.tensor(2.0))
+    run.step((model(batch).square().sum() / tokens).backward())
+"""
+
 
 def test_a_forged_object_is_not_unpickled(cluster: Cluster):
     (script := cluster.out / "train.py").write_text(SCRIPT)
@@ -35,3 +50,10 @@ def test_a_forged_object_is_not_unpickled(cluster: Cluster):
     refused, unpickled = cluster.out / "refused", cluster.out / "unpickled"
     cluster.until("it has arrived", lambda: refused.exists() or unpickled.exists())
     assert not unpickled.exists()
+
+
+def test_objects_do_not_break_the_check_of_collectives(cluster: Cluster):
+    (script := cluster.out / "train.py").write_text(LOOP)
+    cluster.launch("--groups 2 --hosts-per-group 2 --coordinators 1", script)
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert "the gradient depends on a collective in the loop" in cluster.output()

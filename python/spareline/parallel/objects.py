@@ -16,7 +16,10 @@ from spareline import torch_compat
 from spareline.parallel.process_group import ProxyGroup
 from spareline.parallel.replica_group import ReplicaGroup
 
-_MAC_BYTES = 32
+# The MAC and the object's length come first, because the check of collectives inflates the size
+# that PyTorch exchanges.
+_MAC_BYTES, _LENGTH_BYTES = 32, 8
+_HEADER_BYTES = _MAC_BYTES + _LENGTH_BYTES
 
 
 def authenticate(ranks: ReplicaGroup) -> None:
@@ -27,17 +30,19 @@ def authenticate(ranks: ReplicaGroup) -> None:
         if not _is_among_ranks(group):
             return plain(obj, device, group, *more)
         data, size = plain(obj, "cpu", group, *more)
-        size = (size + _MAC_BYTES).to(device)
+        size = (size + _HEADER_BYTES).to(device)
         ranks.router.bind(size.device)  # The ranks may meet for the first time.
-        mac = torch.frombuffer(bytearray(mac_of(data)), dtype=torch.uint8)
-        return torch.cat([data, mac]).to(device), size
+        header = bytearray(mac_of(data) + len(data).to_bytes(_LENGTH_BYTES, "little"))
+        return torch.cat([torch.frombuffer(header, dtype=torch.uint8), data]).to(device), size
 
     def unpack(plain: Callable[..., Any], tensor: Tensor, size: Any, group: Any, *more: Any) -> Any:
         if not _is_among_ranks(group):
             return plain(tensor, size, group, *more)
         received = tensor[: int(size)].cpu()
-        data, mac = received[:-_MAC_BYTES], received[-_MAC_BYTES:]
-        if not hmac.compare_digest(mac.numpy().tobytes(), mac_of(data)):
+        header = received[:_HEADER_BYTES].numpy().tobytes()
+        length = min(int.from_bytes(header[_MAC_BYTES:], "little"), len(received))
+        data = received[_HEADER_BYTES:][:length]
+        if not hmac.compare_digest(header[:_MAC_BYTES], mac_of(data)):
             ranks.router.check()  # An aborted collective leaves garbage.
             raise dist.DistNetworkError("an object has arrived that no rank of this group has sent")
         return plain(data, len(data), group, *more)
