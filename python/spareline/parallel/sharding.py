@@ -25,7 +25,9 @@ from spareline.state.extras import entry_path
 from spareline.state.state import State
 from spareline.torch_compat import (
     FsdpSettings,
+    FsdpWeights,
     Pipelines,
+    all_fsdp_weights,
     float8_weights,
     forget_float8_scales,
     fsdp_modules,
@@ -73,6 +75,8 @@ class Sharding:
         #: Whether this process has yet to finish a pass, since it began or since one was aborted.
         self._needs_warmup = True
         self._warmup_attempts: Counter[str] = Counter()
+        #: Those of all models that exist after the first pass. A new rank lacks any later ones.
+        self.fsdp_weights: list[FsdpWeights] | None = None
 
     def assign_data(self, sampler: DistributedSampler[Any] | None) -> None:
         self.data = topology.data_rank(self._model, sampler, self._data_parallel)
@@ -131,7 +135,12 @@ class Sharding:
     def complete_setup(self, findings: dict[str, Any]) -> None:
         ours = {"topology": asdict(self.topology), "collective_update": self.collective_update}
         self.group.setup.complete(findings | ours)
+        self._note_warm()
+
+    def _note_warm(self) -> None:
         self._needs_warmup = False
+        if self.fsdp_weights is None:
+            self.fsdp_weights = all_fsdp_weights()
 
     def describe(self, last_step: int | None) -> BuiltModel:
         held = sum(local(parameter).numel() for parameter in self._state.parameters.values())
@@ -191,7 +200,7 @@ class Sharding:
 
     def end_warmup(self) -> None:
         self.group.all_have()
-        self._needs_warmup = False
+        self._note_warm()
         self._warmup_attempts.clear()
 
     def agrees_on(self, task: Task.Compute) -> bool:

@@ -114,9 +114,9 @@ class SharedEvaluation:
             self._trainer.sharding.evaluates = True
 
     def _with_any_length(self, function: EvaluateShare, *share: int) -> Mapping[str, Number]:
-        if (group := self._trainer.setup.group) is None:
+        if (sharding := self._trainer.sharding) is None or sharding.fsdp_weights is None:
             return function(*share)
-        with gathering_for_others(group.router, _waiting_for_ranks):
+        with gathering_for_others(sharding.group.router, sharding.fsdp_weights, _waiting_for_ranks):
             return function(*share)
 
     def after_commit(self, commit: Commit) -> Commit | None:
