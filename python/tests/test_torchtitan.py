@@ -32,6 +32,7 @@ from spareline import BadInputError
 from spareline.integrations.torchtitan import SparelineTrainer, with_spareline
 from spareline.integrations.torchtitan import config as settings
 from spareline.integrations.torchtitan.experts import _hooks_of
+from spareline.integrations.torchtitan.reporting import Reporter
 from spareline.parallel import replica_group
 from spareline.training.joining import RunShape
 from test_plan import lose_every_checkpoint
@@ -518,6 +519,16 @@ def test_a_paused_export_does_not_replace_that_of_a_later_attempt(build, tmp_pat
     with pytest.raises(FileNotFoundError, match="a later attempt"):
         trainer._export.write(12)
     assert whole and files() == whole
+
+
+@pytest.mark.parametrize("is_main_group", [True, False])
+def test_a_processors_own_log_runs_on_every_rank_of_the_main_group(build, is_main_group: bool):
+    trainer, logged = build(), []
+    trainer.metrics_processor.log = lambda step, *_: logged.append(step)
+    run = SimpleNamespace(is_main_group=is_main_group)
+    reporter = Reporter(trainer, run, trainer.config, is_logging_rank=False)
+    reporter.log(SimpleNamespace(step=1, loss=0, grad_norm=0), 0, {})
+    assert logged == [1] * is_main_group
 
 
 def test_a_recipe_without_a_seed_gives_all_groups_the_seed_of_the_run():

@@ -48,7 +48,9 @@ class Reporter:
 
     def log(self, commit: Commit, max_loss: float, extra: Mapping[str, Any]) -> None:
         self._follow_election()
-        if self._has_writers:
+        # A subclass may call collectives. It writes nothing on the other ranks.
+        is_own = overrides(self._processor, MetricsProcessor, "log")
+        if self._has_writers or (is_own and self._run.is_main_group):
             self._processor.log(commit.step, commit.loss, max_loss, commit.grad_norm, extra)
         self._processor.step_last_log = commit.step
 
