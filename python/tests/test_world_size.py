@@ -1,13 +1,16 @@
 """An unsharded script of several groups cannot take its world of one for the whole run."""
 
 import sys
+from contextlib import nullcontext
 from importlib import import_module
+from types import SimpleNamespace
 
 import pytest
 import torch
 
 import spareline
 from spareline import BadInputError
+from spareline.checks.world_size import check_world_size
 from test_plain_pytorch import stub_run  # noqa: F401
 
 SIZE = "int(os.environ['WORLD_SIZE'])"
@@ -44,7 +47,8 @@ def test_a_read_of_the_world_size_is_refused(build, source: str):
     with pytest.raises(BadInputError, match=r"in line 1 of .*train\.py reads the world size"):
         build(source)
     build(source, groups=1)
-    build(f"{source}\nrate = 0.1 * spareline.data_parallel_size()")
+    with pytest.raises(BadInputError) if "rate" in source else nullcontext():
+        build(f"{source}\nsteps = 100 // spareline.data_parallel_size()")
     spareline.skip_checks("world-size")
     build(source)
 
@@ -61,6 +65,29 @@ def test_a_read_of_the_world_size_is_refused(build, source: str):
 )
 def test_a_read_that_decides_only_whether_to_shard_is_allowed(build, source: str):
     build(source)
+
+
+def test_a_ported_script_may_divide_a_collectives_result(build):
+    mean = f"dist.all_reduce(loss); loss /= {SIZE}"
+    build(f"rate = 0.1 * spareline.data_parallel_size()\ndef mean(loss): {mean}\n{mean}")
+
+
+@pytest.mark.parametrize(
+    ("source", "is_refused"),
+    [
+        (f"SGD(weights, lr=0.1 * {SIZE})", True),
+        (f"size = {SIZE}\nargs.batch_size //= size", True),
+        (f"mesh = init_device_mesh('cpu', ({SIZE} // 2, 2))", False),
+        (f"lr = 0.1 * {SIZE} * shape.groups", False),
+    ],
+)
+def test_a_sharded_script_may_compute_only_its_layout_from_it(monkeypatch, source, is_refused):
+    group = SimpleNamespace(size=2, slot=SimpleNamespace(groups=2))
+    refused = pytest.raises(BadInputError, match="which is 2 in each process")
+    with monkeypatch.context() as patch, refused if is_refused else nullcontext():
+        patch.setattr("spareline.parallel.replica_group.current", lambda: group)
+        patch.setattr("spareline.script.sources", lambda: {"train.py": source})
+        check_world_size()
 
 
 @pytest.fixture

@@ -1,11 +1,15 @@
-"""Refuses an unsharded script that takes its group's size for that of the run.
+"""Refuses a script that takes its group's size for that of the run.
 
-Under torchrun, `WORLD_SIZE` counts the data-parallel ranks. Here each process of an unsharded model
-is a world of one, so a rate or a batch size that is computed from it would silently be another.
-That happens before the `Run` is built, so this check reads the script's source.
+Under torchrun, `WORLD_SIZE` counts all ranks. Here it counts those of one group, so a rate or a
+batch size that is computed from it would silently be another. That happens before the `Run` is
+built, so this check reads the script's source.
+
+Each read is judged by itself. A script that knows the run's size may still need its group's for a
+collective, and a sharded one needs it for its layout.
 """
 
 import ast
+import re
 from collections.abc import Iterator
 from itertools import islice
 
@@ -19,11 +23,13 @@ from spareline.parallel import replica_group
 _OF_LIBRARIES = ("world_size", "num_processes")
 _WORDS = (*_OF_LIBRARIES, "data_parallel_size")
 _LOGS = ("print", "debug", "info", "warning")
+_COLLECTIVE = re.compile("reduce|gather|scatter")
+_HYPERPARAMETER = re.compile(r"(^|[._])(lr|learning_rate|batch_size|accum\w*|steps|iters)$", re.I)
 
 
 def check_world_size() -> None:
     groups = world.known_groups()
-    if groups is None or groups == 1 or replica_group.current() is not None:
+    if groups is None or groups == 1:
         return
     sources = {
         file: _Source(script.parse(file, text))
@@ -31,15 +37,21 @@ def check_world_size() -> None:
         if any(word in text.lower() for word in _WORDS)
     }
     nodes = [node for each in sources.values() for node in each.parents]
-    if world.has_told_size() or any(_called(it) == "data_parallel_size" for it in nodes):
-        return
+    knows_size = world.has_told_size() or any(_called(it) == "data_parallel_size" for it in nodes)
+    group = replica_group.current()
+    size = 1 if group is None else group.size
     stores = (it for it in nodes if isinstance(getattr(it, "ctx", None), ast.Store))
     own = {it.attr for it in stores if isinstance(it, ast.Attribute)}
     for file, source in sources.items():
         for read in (it for it in source.reads(own) if not source.is_harmless(it)):
+            uses = source.arithmetic_on(read)
+            if group is not None and not any(map(source.sets_a_hyperparameter, uses)):
+                continue
+            if knows_size and all(map(source.is_beside_a_collective, uses)):
+                continue
             Check.WORLD_SIZE.refuse(
                 f"`{ast.unparse(read)}` in line {read.lineno} of {file} reads the world size, "
-                f"which is 1 in each process, although the run has {groups} data-parallel ranks",
+                f"which is {size} in each process, although the run has {groups * size} ranks",
                 "use spareline.data_parallel_size() for a learning rate, a batch size or a number "
                 "of steps, and remove the collectives that a world of one skips",
             )
@@ -68,7 +80,7 @@ class _Source:
                 case ast.Call(), _ if _called(node) == "get_world_size" and self._may_run(node):
                     yield node
                 case ast.Attribute(attr=name), _ if name in _OF_LIBRARIES:
-                    if name not in own_attributes and self._is_computed_with(node):
+                    if name not in own_attributes and self.arithmetic_on(node):
                         yield node
 
     def is_harmless(self, read: ast.AST, seen: frozenset[str] = frozenset()) -> bool:
@@ -90,14 +102,38 @@ class _Source:
                 break
         return False
 
-    def _is_computed_with(self, node: ast.AST, *, may_be_named: bool = True) -> bool:
+    def arithmetic_on(self, node: ast.AST, *, may_be_named: bool = True) -> list[ast.AST]:
         match parent := self.parents[node]:
             case ast.Call() if _called(parent) in ("int", "float", "max", "sqrt"):
-                return self._is_computed_with(parent, may_be_named=may_be_named)
+                return self.arithmetic_on(parent, may_be_named=may_be_named)
             case ast.Assign([target]) if may_be_named:
                 uses = (it for it in self._loads() if ast.unparse(it) == ast.unparse(target))
-                return any(self._is_computed_with(it, may_be_named=False) for it in uses)
-        return isinstance(parent, ast.BinOp | ast.AugAssign)
+                return [it for use in uses for it in self.arithmetic_on(use, may_be_named=False)]
+        return [parent] if isinstance(parent, ast.BinOp | ast.AugAssign) else []
+
+    def is_beside_a_collective(self, node: ast.AST) -> bool:
+        """In the same function, or else in the same top-level statement or in the one before."""
+        *around, module = node, *self._around(node)
+        body = list(ast.iter_child_nodes(module))
+        near = [it for it in around if isinstance(it, ast.FunctionDef)][:1]
+        for scope in near or body[: body.index(around[-1]) + 1][-2:]:
+            if any(_COLLECTIVE.search(_called(it) or "") for it in ast.walk(scope)):
+                return True
+        return False
+
+    def sets_a_hyperparameter(self, node: ast.AST) -> bool:
+        """Whether the result has such a name, and is computed without the number of groups."""
+        for outer in (node, *self._around(node)):
+            match outer:
+                case ast.keyword(str(name)):
+                    pass
+                case ast.Assign([target]) | ast.AugAssign(target):
+                    name = ast.unparse(target)
+                case _:
+                    continue
+            allows_for_groups = re.search("group|data_parallel_size", ast.unparse(outer), re.I)
+            return bool(_HYPERPARAMETER.search(name)) and not allows_for_groups
+        return False
 
     def _may_run(self, call: ast.AST) -> bool:
         """Without a process group it raises, so only code that expects this can get past it."""
