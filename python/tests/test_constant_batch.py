@@ -120,6 +120,25 @@ def test_a_script_that_cannot_share_its_batches_is_refused(train, source, option
         train(source, **options)
 
 
+@pytest.mark.parametrize(("dtype", "penalty"), [(torch.float32, 0.001), (torch.bfloat16, 0)])
+def test_a_small_term_for_each_pass_is_told_from_rounding(balanced_stub, dtype, penalty: float):
+    torch.manual_seed(0)
+    model, inputs = torch.nn.Linear(8, 8, dtype=dtype), torch.randn(99, 8, dtype=dtype)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.01))
+
+    def body(batch) -> None:
+        for index in batch:
+            model(inputs[index]).square().sum().backward()
+        (penalty * model.weight.abs().sum()).backward()
+        run.step(divide_by=len(batch))
+
+    if penalty:
+        with pytest.raises(spareline.BadInputError, match="gradient did not double"):
+            run.train(body, load, steps=1)
+    else:
+        run.train(body, load, steps=1)
+
+
 def test_a_mean_over_the_list_is_refused_with_master_weights_too(balanced_stub):
     masters, gradient = spareline.MasterWeights(), torch.zeros(1)
     weight = masters.add("weight", torch.zeros(1), gradient)

@@ -1,4 +1,4 @@
-"""Tests, in two warm-up passes, that it does not matter which group computes a micro-batch.
+"""Tests, in warm-up passes, that it does not matter which group computes a micro-batch.
 
 That holds if a pass is the sum of its micro-batches. So with each of them twice, and the same
 random numbers for both copies, the gradient and `divide_by` must double.
@@ -20,6 +20,8 @@ from spareline.heuristics import Check
 if TYPE_CHECKING:
     from spareline.parallel.sharding import Sharding
 
+#: Sums in float32 differ by less than this share.
+_ROUNDING = 1e-5
 _TWICE = 'global_batch is "balanced", but with each micro-batch twice in the list,'
 _RAISED = (
     f"{_TWICE} the step function raised an exception",
@@ -50,12 +52,19 @@ def check_doubling(probes: Probes, sharding: "Sharding | None") -> Passes[None]:
             "gradient would have another scale while a group is out",
             f"count divide_by from the list that the step function gets, {OR_CONSTANT}",
         )
-    if (error := probes.distance(twice, 2 * once)) > TOLERANCE:
+    is_wrong = (error := probes.distance(twice, 2 * once)) > TOLERANCE
+    if not is_wrong and error > _ROUNDING and not any(probes.gather(probes.may_be_noisy)):
+        # A term that each pass adds once is missing from every further copy. Rounding varies.
+        yield PassRequest(Batch.DEALT_THRICE)
+        third, second = _handed_in(probes)[0] - twice, twice - once
+        is_wrong = probes.distance(third - once, second - once) < TOLERANCE
+    if is_wrong:
         Check.MICRO_BATCHES.refuse(
             f"{_TWICE} the gradient did not double, by {error:.2g} of its norm. So the weights "
             "would depend on which groups are out",
             "run the model inside a `for` loop over the whole list, which seeds each micro-batch's "
-            f"dropout, and do not divide the losses by the list's length, {OR_CONSTANT}",
+            "dropout, add any penalty for each micro-batch, "
+            f"and do not divide the losses by the list's length, {OR_CONSTANT}",
         )
 
 

@@ -15,9 +15,10 @@ class Batch(Enum):
     WARMUP = auto()
     #: Some other batch, for such a pass.
     OTHER = auto()
-    #: The first one's micro-batches as a balanced run deals them, once or twice over.
+    #: The first one's micro-batches as a balanced run deals them, up to three times over.
     DEALT_ONCE = auto()
     DEALT_TWICE = auto()
+    DEALT_THRICE = auto()
     #: That of the task in progress. The new pass takes the place of the one that has just ended.
     AGAIN = auto()
 

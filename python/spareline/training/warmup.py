@@ -27,6 +27,7 @@ from spareline.training.totals import CARRIED
 from spareline.training.trainer import Trainer
 
 _ERRORS_MAX = 2
+_COPIES = {Batch.DEALT_ONCE: 1, Batch.DEALT_TWICE: 2, Batch.DEALT_THRICE: 3}
 
 _log = logging.getLogger(__name__)
 
@@ -152,8 +153,8 @@ class WarmUp:
             batch = source.warmup_batch(batch_id)
         elif request.batch is Batch.OTHER:
             batch = source.warmup_batch(batch_id.following())
-        elif request.batch in (Batch.DEALT_ONCE, Batch.DEALT_TWICE):
-            batch = self._feed.deal_warmup_batch(2 if request.batch is Batch.DEALT_TWICE else 1)
+        elif request.batch in _COPIES:
+            batch = self._feed.deal_warmup_batch(_COPIES[request.batch])
         else:
             batch = self._feed.warmup_pass().batch
         return Pass(batch, batch_id, seed=request.seed)
