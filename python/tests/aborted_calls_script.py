@@ -135,6 +135,8 @@ READS = {
     "item": lambda it: it.sum().item(),
     "if": lambda it: bool(it.sum() > 0),
     "print": str,
+    "equal": lambda it: torch.equal(it, it + 0),
+    "allclose": lambda it: torch.allclose(it, it + 0),
     "to": lambda it: it.to("cpu"),
     "copy": copied,
     "save": lambda it: torch.save(it, io.BytesIO()),

@@ -293,7 +293,7 @@ def test_sends_are_one_batch():
 
 
 GUARDED = """
-import pickle, torch, torch._dynamo
+import pickle, sys, torch, torch._dynamo
 from spareline.parallel.reads import Reads
 Reads(lambda: None).note()
 class Subclass(torch.Tensor): pass
@@ -301,13 +301,20 @@ halved = torch.compile(lambda x: x.to(torch.half), fullgraph=True, backend="eage
 halved(torch.ones(1).as_subclass(Subclass))
 with torch.device("cpu"):
     halved(torch.ones(1))
-for function in torch.Tensor.item, torch.cuda.synchronize:
+compare = "def same(x): return x + x.item() if torch.equal(x, x) else x"
+open(sys.argv[1], "w").write(compare)
+exec(compile(compare, sys.argv[1], "exec"))
+assert not hasattr(torch.jit, "script") or torch.jit.script(same)(torch.ones(1)) == 2
+assert torch.compile(same, backend="eager")(torch.ones(1)) == 2
+for function in torch.Tensor.item, torch.cuda.synchronize, torch.equal:
     assert pickle.loads(pickle.dumps(function)) is function
 """
 
 
-def test_guarded_reads_can_be_compiled_and_pickled():
-    done = subprocess.run([sys.executable, "-c", GUARDED], capture_output=True, text=True)
+def test_guarded_reads_can_be_compiled_and_pickled(tmp_path):
+    done = subprocess.run(
+        [sys.executable, "-c", GUARDED, tmp_path / "same.py"], capture_output=True, text=True
+    )
     assert done.returncode == 0, done.stderr
 
 

@@ -22,8 +22,9 @@ from spareline import torch_compat
 _PACKAGE = f"{spareline.__path__[0]}/"
 _TRAINERS = f"{_PACKAGE}integrations/"
 _READS = {
-    Tensor: "item tolist cpu to type type_as copy_ equal allclose "
+    Tensor: "item tolist cpu to type type_as copy_ equal allclose is_nonzero "
     "__bool__ __int__ __index__ __float__ __complex__",
+    torch: "equal allclose is_nonzero",
     torch.UntypedStorage: "cpu",  # It serves `torch.save`.
     torch.cuda: "synchronize",
     torch.accelerator: "synchronize",
@@ -50,9 +51,13 @@ class Reads:
         if not self._is_guarding:
             self._is_guarding = True
             torch_compat.list_tensor_methods_for_compiler()
+            # After a graph break, a compiled guard would call itself.
+            torch_compat.never_compile(_Guarded.__call__, _Guarded.__get__, Reads.after)
             for holder, names in _READS.items():
                 for name in names.split():
-                    setattr(holder, name, _Guarded(holder, name, self))
+                    setattr(holder, name, guarded := _Guarded(holder, name, self))
+                    if holder is torch:
+                        torch_compat.script_as_operator(guarded, name)
 
     @contextmanager
     def confirming(self) -> Iterator[None]:
