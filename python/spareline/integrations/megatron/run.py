@@ -228,10 +228,9 @@ class _Saved(Seekable):
         self._scheduler.step(count)
 
     def arguments(self) -> dict[str, Any]:
-        values = vars(self._scheduler)
-        names = ["wsd_decay_steps", "lr_wsd_decay_style"] * (values["lr_decay_style"] == "WSD")
-        # A run of an earlier release has recorded none, and resumes as it is if none is in use.
-        return {it: values[it] for it in [*names, "init_lr"] if names or values["init_lr"]}
+        """Only for WSD, so that other runs of earlier releases keep their recorded settings."""
+        names, values = ("wsd_decay_steps", "lr_wsd_decay_style", "init_lr"), vars(self._scheduler)
+        return {it: values[it] for it in names} if values["lr_decay_style"] == "WSD" else {}
 
     def set_arguments(self, arguments: Mapping[str, Any]) -> None:
         vars(self._scheduler).update(arguments)
