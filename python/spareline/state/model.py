@@ -15,7 +15,7 @@ from spareline.tree import check_savable
 
 _PART = "_model_part_"
 _EXCLUDED = "_spareline_excluded"
-_HOMES = "_spareline_homes"
+_HOMES = "spareline_homes"
 _TRAINABLE = {torch.float32, torch.bfloat16, torch.float16}
 
 #: A module, and the name of one of its attributes.
