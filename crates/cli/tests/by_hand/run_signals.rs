@@ -40,9 +40,13 @@ impl Job {
     }
 
     fn launch(dir: &TempDir) -> Child {
+        Self::launch_with(dir, "")
+    }
+
+    fn launch_with(dir: &TempDir, flags: &str) -> Child {
         let deadlines = DEADLINES.map(|key| format!("--set timeouts.{key}=60")).join(" ");
         let line = format!(
-            "run --dir run --coordinators 1 --checkpoint-every 0 {deadlines} --python /bin/sh host.sh"
+            "run --dir run --coordinators 1 --checkpoint-every 0 {deadlines} {flags} --python /bin/sh host.sh"
         );
         let host = r#"exec "$1" host --parameters 1000 --compute-ms 30 \
                       --dir "$SPARELINE_DIR/$SPARELINE_NAME""#;
@@ -207,6 +211,17 @@ fn a_second_ctrl_c_that_cuts_the_save_short_fails_the_job() {
     kill_process(job.launcher(), Signal::INT).unwrap();
     assert_eq!(job.launcher.wait().unwrap().code(), Some(1));
     assert!(job.printed().contains(&format!("step {held_at} did not reach the store")));
+}
+
+#[test]
+fn a_job_has_the_spares_of_the_one_before() {
+    let mut job = Job::training();
+    for flags in ["--spares 1", ""] {
+        job.run("stop");
+        let step = job.ends_saved(0);
+        job.launcher = Job::launch_with(&job.dir, flags);
+        job.until("it has three hosts", |it| it.step.0 > step && it.host_counts.live() == 3);
+    }
 }
 
 #[test]

@@ -35,7 +35,7 @@ pub struct Args {
     /// Processes that wait, with the model built, to take a failed one's place
     /// [default: 0, or 1 beside a lone host]
     #[arg(long, value_name = "N")]
-    spares: Option<u32>,
+    pub(super) spares: Option<u32>,
     /// Pause below this many groups [default: 1]
     #[arg(long, value_name = "N")]
     min_groups: Option<u32>,
@@ -102,9 +102,9 @@ impl Args {
         Ok(())
     }
 
-    /// A checkpoint is complete only on two hosts' disks.
-    pub(super) fn spares(&self, spec: &RunSpec) -> u32 {
-        self.spares.unwrap_or(u32::from(spec.slot_count() == 1))
+    /// `earlier` is the last `--spares` that the run was given. A checkpoint should be on two hosts' disks.
+    pub(super) fn spares(&self, spec: &RunSpec, earlier: Option<u32>) -> u32 {
+        self.spares.or(earlier).unwrap_or(u32::from(spec.slot_count() == 1))
     }
 
     /// The flags, laid over the settings that the run had or would have by default.
@@ -125,7 +125,7 @@ impl Args {
         let spec = self.set.iter().try_fold(spec, |spec, pair| crate::config::set(spec, pair))?;
         let spec = crate::config::with_absolute_store(spec)?;
         spec.validate()?;
-        let hosts = spec.slot_count() as u64 + u64::from(self.spares(&spec));
+        let hosts = spec.slot_count() as u64 + u64::from(self.spares(&spec, None));
         if hosts > HOSTS_MAX {
             let cause = format!("that would start {hosts} training processes on this machine");
             return Err(Refusal::new(cause, "see docs/DEPLOYMENT.md for several machines"));

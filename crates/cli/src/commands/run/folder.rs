@@ -25,6 +25,8 @@ use crate::config::{self, NODES};
 
 const LOCK: &str = "run.lock";
 const CONFIG: &str = "run.toml";
+/// Holds the last `--spares` that was given. The coordinators have no use for it.
+const SPARES: &str = "spares";
 const STEPS: &str = "steps.jsonl";
 /// A marker file that exists from the folder's creation until its run has begun. No host starts
 /// while it exists.
@@ -36,6 +38,8 @@ const PLACED: &str = "placed";
 pub struct RunFolder {
     path: PathBuf,
     pub spec: RunSpec,
+    /// The last `--spares` before this command's.
+    pub spares: Option<u32>,
     run_id: Option<String>,
     /// Each coordinator's address, by name.
     pub coordinators: BTreeMap<String, String>,
@@ -123,10 +127,23 @@ impl RunFolder {
         }
         let earlier_hosts = earlier_hosts(&path);
         let run_id = before.run_id;
-        let folder =
-            Self { path, spec, run_id, coordinators, earlier_hosts, _ports: ports, _lock: lock };
+        let spares = fs::read_to_string(path.join(SPARES)).ok().and_then(|it| it.parse().ok());
+        let folder = Self {
+            path,
+            spec,
+            spares,
+            run_id,
+            coordinators,
+            earlier_hosts,
+            _ports: ports,
+            _lock: lock,
+        };
         let cannot_write = || format!("cannot write to {}", folder.path.display());
         folder.describe().with_context(cannot_write)?;
+        if let Some(count) = args.spares.filter(|&it| Some(it) != spares) {
+            write_atomically(&folder.path.join(SPARES), count.to_string().as_bytes())
+                .with_context(cannot_write)?;
+        }
         args.from_store.note_choice(&folder.path).with_context(cannot_write)?;
         Ok(folder)
     }

@@ -74,7 +74,8 @@ impl<'a> Supervisor<'a> {
         for name in folder.coordinators.keys() {
             first_term::forget(&folder.nodes().join(name))?;
         }
-        let (groups, spares) = (folder.spec.groups as usize, args.spares(&folder.spec) as usize);
+        let (groups, spares) =
+            (folder.spec.groups as usize, args.spares(&folder.spec, folder.spares) as usize);
         let ports = (0..groups + spares + folder.coordinators.len()).map(|_| Port::reserve());
         let ports = ports.collect::<Result<Vec<_>, _>>()?;
         let (masters, pages) = ports.split_at(groups + spares);
@@ -379,6 +380,17 @@ impl<'a> Supervisor<'a> {
         self.follow_resize().await
     }
 
+    /// How many hosts an earlier job had, if the replay lacks gradients that their folders may have.
+    fn hosts_for_replay(&self) -> usize {
+        let down = self.status.hosts.iter().filter(|it| {
+            self.status.has_met_impasse
+                && it.condition == Condition::Down
+                && self.folder.nodes().join(&it.name).is_dir()
+        });
+        let numbers = down.filter_map(|it| it.name.strip_prefix('h')?.parse::<usize>().ok());
+        numbers.max().map_or(0, |last| last + 1)
+    }
+
     /// Starts or stops hosts until there are as many as the run's present number of groups needs.
     async fn follow_resize(&mut self) -> anyhow::Result<()> {
         let Status { current, groups, state, .. } = self.status;
@@ -386,7 +398,8 @@ impl<'a> Supervisor<'a> {
             return Ok(());
         }
         let spec = RunSpec { groups, ..self.folder.spec.clone() };
-        let wanted = (spec.slot_count() + self.args.spares(&spec) as usize).min(HOSTS_MAX as usize);
+        let wanted = spec.slot_count() + self.args.spares(&spec, self.folder.spares) as usize;
+        let wanted = wanted.max(self.hosts_for_replay()).min(HOSTS_MAX as usize);
         let count = self.machine.hosts().filter(|host| !host.is_leaving).count();
         if count > wanted && state == State::Training {
             let spares = self.status.hosts.iter().filter(|it| it.condition == Condition::Spare);
