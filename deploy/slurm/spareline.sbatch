@@ -218,7 +218,8 @@ hosts=$!
 
 trap 'spareline stop --preempt || true' USR1
 # Pre-emption and scancel signal every process, and the run then saves. This script must outlast that.
-trap : TERM
+signalled=0
+trap signalled=1 TERM
 # Wait for either step: without coordinators, as when run.toml is refused, the hosts never end.
 ended=
 while [[ -z ${ended:-} ]]; do
@@ -229,11 +230,17 @@ done
 # The run's state is the verdict. The tasks' exit codes would count every node that it survived.
 # But if the run has not ended anew, that state is the last job's, and every launcher must agree.
 verdict=$([[ $ended == "$coordinators" ]] || spareline status --json) || true
-# After SIGTERM the coordinators may go before the launchers do. They leave this file if the run has
-# ended, and the launchers have seen how.
-stopped=("$run_dir"/coordinators/*/stopped.cbor)
-if [[ $verdict != *'"current":true'* && -e ${stopped[0]} ]]; then
-    while kill -0 "$hosts" 2>/dev/null; do wait "$hosts" || true; done
+# After SIGTERM the coordinators may go before the launchers do, which have seen whether the run is saved.
+# Launchers whose own signal does not follow would wait for ever.
+if [[ $verdict != *'"current":true'* ]] && ((signalled || status == 0)); then
+    SECONDS=0
+    while kill -0 "$hosts" 2>/dev/null; do
+        if ((!signalled && SECONDS > 600)); then
+            echo "the coordinators have gone; see $run_dir/logs" >&2
+            exit 1
+        fi
+        sleep 0.2 || true
+    done
     ! wait "$hosts" || exit 0
 fi
 if [[ $verdict != *'"is_success":true'* ]] ||

@@ -111,6 +111,14 @@ def test_a_job_that_finds_the_run_finished_fails_if_the_store_has_lost_it(job, t
     assert job(f"{HOST} --steps 5") == 1
 
 
+def test_a_job_whose_coordinators_are_refused_ends_despite_an_earlier_stop(job, tmp_path):
+    assert job(f"{HOST} --steps 3") == 0
+    with (tmp_path / "run/run.toml").open("a") as file:
+        file.write("keep_last_checkpoints = 1\n")
+    (tmp_path / "run/ran").touch()
+    assert job(f"{HOST} --steps 6") == 1
+
+
 @pytest.mark.parametrize(("damage", "status"), [("true", 0), ("rm -r store", 1)])
 def test_a_job_looks_at_the_store_if_no_host_was_left_to_do_so(job, damage, status):
     def until(pattern: str) -> str:
