@@ -222,6 +222,8 @@ pub struct Inventory {
     pub in_memory: Vec<Shard>,
     /// The latest [`StorageTask::Jobs`], with the outcomes of those that have ended.
     pub jobs: Vec<(JobId, Option<Outcome>)>,
+    /// How many bytes those of them have got through that are long uploads.
+    pub uploaded_bytes: Vec<(JobId, u64)>,
     /// Why writes to the disk fail at present, if they do.
     #[serde(default, deserialize_with = "crate::received_option")]
     pub disk_trouble: Option<String>,

@@ -197,8 +197,8 @@ async fn supervise(
     let (mut status, mut is_draining, mut has_failed) = (Status::default(), false, false);
     let (mut heard_at, mut fetched_at) = (Instant::now(), Instant::now());
     let (mut polls, mut deadline) = (poll(client.clone()), StopDeadline::default());
-    // Whether the last leader has left the run held and saved, as it does before its majority goes.
-    let mut is_at_rest = false;
+    // The last leader's status, if it has left the run held and saved, as before its majority goes.
+    let mut at_rest = None;
     loop {
         machine.start_due(|_| true)?;
         let signal = tokio::select! {
@@ -227,9 +227,10 @@ async fn supervise(
             status = polled;
         }
         if status.current {
-            is_at_rest = status.state == State::Held
+            let is_at_rest = status.state == State::Held
                 && !status.is_finished
                 && status.checkpoints.shortfall(status.step).is_none();
+            at_rest = is_at_rest.then(|| status.clone());
         }
         if is_draining && is_news {
             deadline.check(Instant::now(), &status)?;
@@ -248,7 +249,8 @@ async fn supervise(
         } else if status.current || !machine.hosts().all(Node::has_ended) {
             heard_at = Instant::now();
         } else if heard_at.elapsed() > if is_draining { STATUS_TIMEOUT } else { SILENCE_MAX } {
-            if is_draining && is_at_rest {
+            if is_draining && let Some(at_rest) = &at_rest {
+                super::checkpoint::confirm_hosts_store(at_rest).await?;
                 return Ok(Exit::Success);
             }
             status = machine.last_word().filter(|_| is_draining).ok_or_else(no_verdict)?.clone();

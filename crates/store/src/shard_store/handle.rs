@@ -107,6 +107,7 @@ pub(super) struct RunningJob {
     pub(super) job: Job,
     pub(super) _task: AbortOnDropHandle<()>,
     pub(super) outcome: Option<Outcome>,
+    pub(super) uploaded_bytes: Option<u64>,
 }
 
 impl RunningJob {
@@ -193,6 +194,9 @@ impl ShardStore {
                 may_have_more: !state.is_listed || !state.unread.is_disjoint(&state.damaged),
                 in_memory: state.in_memory.keys().copied().collect(),
                 jobs: state.jobs.iter().map(|(&job_id, job)| (job_id, job.outcome())).collect(),
+                uploaded_bytes: Vec::from_iter(
+                    state.jobs.iter().filter_map(|(&id, it)| Some((id, it.uploaded_bytes?))),
+                ),
                 disk_trouble: state.disk_trouble.clone(),
                 store_log_ids: state.store_log_ids.clone(),
             }));

@@ -1,6 +1,6 @@
 //! Carrying out the leader's list of jobs.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::TryFutureExt;
@@ -18,6 +18,9 @@ use crate::{
     RateLimit, Store, StoreError,
     blocking::{blocking, run_on},
 };
+
+/// An upload reports its progress at most this often.
+const PROGRESS_GAP: Duration = Duration::from_secs(1);
 
 impl From<StoreError> for Outcome {
     fn from(error: StoreError) -> Self {
@@ -62,7 +65,7 @@ impl ShardStore {
                 state.jobs.entry(job_id).and_modify(|job| job.outcome = Some(outcome));
             });
         });
-        RunningJob { job, _task: AbortOnDropHandle::new(task), outcome: None }
+        RunningJob { job, _task: AbortOnDropHandle::new(task), outcome: None, uploaded_bytes: None }
     }
 
     async fn dispatch(&self, job: Job) -> Result<(), Outcome> {
@@ -151,13 +154,25 @@ impl ShardStore {
         }
         let rate_limit =
             RateLimit::at(bytes_per_s).over(self.0.config.network.clone(), host.clone());
-        let hasher = Arc::default();
-        let read = |range| {
+        let (hasher, mut reported_at) = (Arc::default(), Instant::now());
+        let read = |range: Range<u64>| {
+            // Only a few parts are read ahead of those that the store has taken.
+            if reported_at.elapsed() >= PROGRESS_GAP {
+                reported_at = Instant::now();
+                self.report_progress(Job::Upload { shard, bytes_per_s }, range.start);
+            }
             let (shard_store, hasher) = (self.clone(), Arc::clone(&hasher));
             run_on(host, async move { shard_store.read_out(shard, range, hasher).await })
                 .map_err(failed)
         };
         store.upload(run, &shard, read, &rate_limit).await
+    }
+
+    fn report_progress(&self, job: Job, bytes: u64) {
+        self.change(|state| {
+            let running = state.jobs.values_mut().filter(|it| it.job == job);
+            running.for_each(|it| it.uploaded_bytes = Some(bytes));
+        });
     }
 
     async fn download(&self, shard: Shard, bytes_per_s: u64, host: &Handle) -> Result<(), Outcome> {

@@ -527,3 +527,17 @@ async fn shards_that_cannot_be_listed_at_the_start_are_found_later() {
     fs::rename(link, shards).unwrap();
     host.until(|inventory| inventory.shards.contains(&shard)).await;
 }
+
+#[tokio::test]
+async fn a_long_upload_reports_its_progress() {
+    let (dir, store) = (tempdir().unwrap(), tempdir().unwrap());
+    let opened = Store::open(store.path().to_str().unwrap()).unwrap();
+    opened.write_record(&crate::record()).await.unwrap();
+    let mut host = Host::start(dir.path(), Some(store.path()));
+    let (shard, _) = host.save(5, 16 << 20).await;
+    let jobs = vec![(JobId { term: 1, serial: 1 }, Job::Upload { shard, bytes_per_s: 1 << 20 })];
+    let store = host.store.clone();
+    host.shard_store.storage_task(StorageTask::Jobs { jobs, in_store: Vec::new(), store });
+    let inventory = host.until(|it| !it.uploaded_bytes.is_empty()).await;
+    assert!(inventory.uploaded_bytes[0].1 < shard.size_bytes && inventory.jobs[0].1.is_none());
+}

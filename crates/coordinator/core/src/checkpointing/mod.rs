@@ -201,6 +201,7 @@ impl CheckpointManager {
                 .iter_mut()
                 .for_each(|save| save.on_disk_error(host, "cannot write to its disk"));
         }
+        self.jobs.on_uploaded_bytes(now, host, &inventory.uploaded_bytes, &mut self.progress);
         self.jobs.on_progress(host, inventory.jobs);
     }
 
@@ -294,7 +295,7 @@ impl CheckpointManager {
         self.progress.at
     }
 
-    /// Rises with each shard that is copied or uploaded.
+    /// Rises with each shard that is copied or uploaded, and while a long upload gets on.
     pub fn saved_shards(&self) -> usize {
         self.progress.shards
     }
@@ -419,6 +420,7 @@ impl CheckpointManager {
             if outcome != Outcome::Done {
                 self.store.avoid(now, host);
             }
+            self.upload.iter_mut().for_each(|it| it.is_scrubs_turn = false);
             return self.on_scrubbed(now, shard, &outcome);
         }
         let is_sought = matches!(&job, Job::Confirm(it) if !self.unconfirmed.contains(&it.step));
@@ -431,6 +433,7 @@ impl CheckpointManager {
         match (&job, &outcome) {
             (Job::Copy(_), Outcome::Done) => self.lacks_copies_since = None,
             (Job::Upload { shard, .. }, Outcome::Done) => self.on_uploaded(now, shard.id),
+            (Job::Upload { .. }, Outcome::StoreFailed(_)) => self.on_upload_refused(now),
             (Job::Publish { manifest, .. }, _) => self.on_published(now, manifest.step, &outcome),
             (Job::Sweep { keep, .. }, Outcome::Done) => self.swept.clone_from(keep),
             (Job::Record { record, .. }, Outcome::Done) => {

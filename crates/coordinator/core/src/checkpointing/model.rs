@@ -246,6 +246,7 @@ impl ModelShardStore {
     /// The inventory that the host would send to the leader now.
     pub fn inventory(&self) -> Inventory {
         Inventory {
+            uploaded_bytes: Vec::new(),
             shards: self.shards.iter().copied().collect(),
             saved: self.saved.values().copied().collect(),
             damaged: self.damaged.iter().copied().collect(),

@@ -52,6 +52,10 @@ impl Save {
 pub struct Upload {
     pub step: Step,
     pub sent: BTreeSet<ShardId>,
+    /// When the store first and last refused a shard, unless it has taken one since.
+    pub refused: Option<(Now, Now)>,
+    /// Whether it has refused one since a read for the scrub last ended.
+    pub is_scrubs_turn: bool,
 }
 
 /// The result of looking for a checkpoint that hosts can load. It may depend on jobs, so
@@ -145,8 +149,10 @@ pub struct ShardWait {
 pub struct SaveProgress {
     /// For each tier, the most shards that each recent checkpoint has had there.
     furthest: BTreeMap<Tier, BTreeMap<Step, usize>>,
+    /// The most bytes that any upload has sent of each shard of one checkpoint.
+    uploaded_bytes: BTreeMap<ShardId, u64>,
     pub at: Now,
-    /// How many shards all of that progress comes to.
+    /// How many shards, and reported parts of shards, all of that progress comes to.
     pub shards: usize,
 }
 
@@ -164,7 +170,21 @@ impl SaveProgress {
         }
     }
 
+    /// Returns whether that is progress. An upload that fails again and again makes none.
+    pub fn note_bytes(&mut self, now: Now, id: ShardId, bytes: u64) -> bool {
+        if self.uploaded_bytes.keys().next().is_some_and(|it| it.step != id.step) {
+            self.uploaded_bytes.clear();
+        }
+        let furthest = self.uploaded_bytes.entry(id).or_default();
+        let is_further = bytes > *furthest;
+        if is_further {
+            (*furthest, self.at, self.shards) = (bytes, now, self.shards + 1);
+        }
+        is_further
+    }
+
     pub fn forget(&mut self, tier: Tier, step: Step) {
+        self.uploaded_bytes.retain(|it, _| it.step != step);
         self.furthest.entry(tier).or_default().remove(&step);
     }
 }

@@ -34,6 +34,10 @@ impl CheckpointManager {
         {
             return;
         }
+        // They take turns with a limited store's bandwidth, since the cause may also be a short outage.
+        if !is_reading_back && self.refused_upload().is_some_and(|it| it.is_scrubs_turn) {
+            self.assign_scrub_jobs(now, cluster);
+        }
         if is_reading_back || !self.is_scrub_first(cluster) {
             self.assign_uploads(now, cluster);
         }
@@ -44,11 +48,28 @@ impl CheckpointManager {
 
     /// Whether an upload gets all of the store's bandwidth, and a scrub none. A manifest needs none.
     fn has_upload_precedence(&self, cluster: &ClusterView) -> bool {
-        let is_sending = |upload: &Upload| {
-            cluster.catalog.get(upload.step).is_some_and(|it| upload.sent.len() < it.shards.len())
-        };
         (cluster.spec.store_mbit > 0 || cluster.stopping)
-            && self.upload.as_ref().is_some_and(is_sending)
+            && self.is_sending(cluster)
+            && self.refused_upload().is_none()
+    }
+
+    fn is_sending(&self, cluster: &ClusterView) -> bool {
+        self.upload.as_ref().is_some_and(|upload| {
+            cluster.catalog.get(upload.step).is_some_and(|it| upload.sent.len() < it.shards.len())
+        })
+    }
+
+    /// The upload, if the store keeps refusing it. That may be full, and only a scrub makes room.
+    fn refused_upload(&self) -> Option<&Upload> {
+        let has_lasted = |(first, last): (Now, Now)| last >= first + RETRY_AFTER * 6;
+        self.upload.as_ref().filter(|it| it.refused.is_some_and(has_lasted))
+    }
+
+    pub(super) fn on_upload_refused(&mut self, now: Now) {
+        if let Some(upload) = &mut self.upload {
+            upload.refused.get_or_insert((now, now)).1 = now;
+            upload.is_scrubs_turn = true;
+        }
     }
 
     fn assign_uploads(&mut self, now: Now, cluster: &ClusterView) {
@@ -134,8 +155,18 @@ impl CheckpointManager {
             let under_way = !upload.sent.is_empty() || self.jobs.transfers().next().is_some();
             Some((checkpoint, can_finish && under_way))
         });
+        // A job's time may end after one upload, so its last step waits for no other's shards.
+        let last = cluster.catalog.in_tier(Tier::Disks).rfind(is_candidate).filter(|it| {
+            cluster.stopping
+                && it.is_restorable()
+                && cluster.rewinds.resumes_at(it.step) == cluster.position
+                && self.is_on_live_disks(cluster, it)
+        });
         let chosen = match begun {
-            Some((checkpoint, true)) => Some(checkpoint),
+            Some((checkpoint, true)) if last.is_none() || !self.is_sending(cluster) => {
+                Some(checkpoint)
+            }
+            _ if last.is_some() => last,
             _ => {
                 let ready: Vec<_> =
                     candidates.filter(|it| self.is_on_live_disks(cluster, it)).collect();
@@ -150,7 +181,14 @@ impl CheckpointManager {
         let step = chosen.map(|checkpoint| checkpoint.step);
         if step != self.upload.as_ref().map(|upload| upload.step) {
             self.jobs.cancel(|_, job| matches!(job, Job::Upload { .. } | Job::Publish { .. }));
-            self.upload = step.map(|step| Upload { step, sent: BTreeSet::new() });
+            // A store that is full for one checkpoint is so for the next.
+            let refused = self.upload.take().and_then(|it| it.refused);
+            self.upload = step.map(|step| Upload {
+                step,
+                sent: BTreeSet::new(),
+                refused,
+                is_scrubs_turn: true,
+            });
         }
         chosen
     }
@@ -165,6 +203,7 @@ impl CheckpointManager {
     pub(super) fn on_uploaded(&mut self, now: Now, id: ShardId) {
         if let Some(upload) = self.upload.as_mut().filter(|upload| upload.step == id.step) {
             upload.sent.insert(id);
+            upload.refused = None;
             self.jobs.cancel(|_, job| matches!(job, Job::Upload { shard, .. } if shard.id == id));
             self.progress.note(now, Tier::Store, id.step, upload.sent.len());
         }

@@ -52,6 +52,8 @@ pub struct Rig {
     pub has_one_tensor: bool,
     pub slow_first_chunk: Duration,
     pub holds_manifests: bool,
+    /// With this many checkpoints, the store refuses uploads.
+    pub store_quota: Option<usize>,
     pub complete: Vec<u64>,
     pub durable: Vec<u64>,
     pub downloads: Vec<ShardId>,
@@ -120,6 +122,7 @@ impl Rig {
             has_one_tensor: false,
             slow_first_chunk: Duration::ZERO,
             holds_manifests: false,
+            store_quota: None,
             complete: Vec::new(),
             durable: Vec::new(),
             downloads: Vec::new(),
@@ -233,6 +236,13 @@ impl Rig {
     fn work(&mut self, host: usize) {
         let jobs = self.shard_stores[host].open_jobs().filter(|_| !self.stuck.contains(&host));
         for (job_id, job) in jobs.map(|(job_id, job)| (job_id, job.clone())).collect::<Vec<_>>() {
+            let is_full = self.store_quota.is_some_and(|it| self.store.manifests.len() >= it);
+            if is_full && matches!(job, Job::Upload { .. }) {
+                self.store.is_down = true;
+                self.shard_stores[host].work(job_id, &mut self.store, |_| false);
+                self.store.is_down = false;
+                continue;
+            }
             let rate = rate_of(&job).filter(|&rate| rate > 0 && !self.store.is_down);
             let takes = Duration::from_millis(rate.map_or(0, |rate| SHARD_BYTES * 1000 / rate));
             let is_read = matches!(job, Job::Download { .. } | Job::Verify(_));

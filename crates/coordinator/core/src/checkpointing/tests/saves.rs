@@ -474,3 +474,40 @@ fn a_stop_has_the_other_holder_send_a_shard_whose_upload_gets_no_answer() {
     rig.wait(rig.spec.timeouts.final_save.as_secs());
     assert_eq!(rig.durable, [10]);
 }
+
+#[test]
+fn a_stop_uploads_its_last_step_before_an_older_one_that_is_under_way() {
+    let mut rig = Rig::new(2, 1);
+    rig.narrow_store = Duration::from_secs(20);
+    rig.run_to(20);
+    (rig.paused, rig.stopping) = (true, true);
+    rig.wait(120);
+    assert_eq!(rig.durable, [20]);
+}
+
+#[test]
+fn a_full_store_is_scrubbed_and_swept_although_an_upload_waits() {
+    let mut rig = Rig::new(2, 1);
+    (rig.spec.store_mbit, rig.store_quota) = (8, Some(3));
+    rig.run_to(600);
+    assert!(rig.durable.len() > 3, "{:?}", rig.durable);
+}
+
+#[test]
+fn a_stop_waits_for_one_long_upload_while_its_bytes_flow() {
+    let mut rig = Rig::new(2, 1);
+    (rig.parameters, rig.narrow_store) = (1000, Duration::from_secs(200));
+    rig.run_to(10);
+    (rig.paused, rig.stopping) = (true, true);
+    for bytes in 1..20 {
+        rig.wait(10);
+        for (host, shard_store) in (0..).map(HostId).zip(&rig.shard_stores) {
+            let mut inventory = shard_store.inventory();
+            inventory.uploaded_bytes = shard_store.open_jobs().map(|it| (it.0, bytes)).collect();
+            rig.checkpoint_manager.on_inventory(rig.now, host, inventory);
+        }
+        assert_eq!(rig.checkpoint_manager.progressed_at(), rig.now);
+    }
+    rig.wait(20);
+    assert_eq!(rig.durable, [10]);
+}

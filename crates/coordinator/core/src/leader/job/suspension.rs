@@ -21,11 +21,12 @@ pub(crate) struct Suspension {
     wanted_since: Option<Now>,
     /// Until when the coordinators are to wait for the save, unless that gets on.
     saving_until: Now,
+    has_asked_store: bool,
 }
 
 impl Suspension {
     pub fn new(now: Now) -> Self {
-        Self { heard_at: now, wanted_since: None, saving_until: Now::ZERO }
+        Self { heard_at: now, wanted_since: None, saving_until: Now::ZERO, has_asked_store: false }
     }
 
     pub fn on_majority_leaving(&mut self, cx: &mut Context) {
@@ -51,7 +52,12 @@ impl Suspension {
         if !run_state.is_suspended() {
             return (!cx.view().is_asked_to_stop()).then_some(Entry::Suspend(true));
         }
-        let is_saved = run_state.is_held() && cx.with_cluster(|it, cluster| it.is_saved(cluster));
+        // A run that has been held for long may have lost its checkpoint in the store unnoticed.
+        if run_state.is_held() && !std::mem::replace(&mut self.has_asked_store, true) {
+            cx.with_cluster(|it, cluster| it.confirm_store(cluster));
+        }
+        let is_saved = run_state.is_held()
+            && cx.with_cluster(|it, cluster| !it.is_confirming() && it.is_saved(cluster));
         if run_state.is_held() && !is_saved {
             cx.storage.checkpoints.request_save();
         }
