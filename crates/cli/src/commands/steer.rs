@@ -137,14 +137,13 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
     runtime::block_on(async {
         match command {
             Command::Hold { after, release, options } => {
-                let is_held = |status: &Status| {
-                    matches!(status.state, State::Held | State::Stopped) && !status.is_suspended
-                };
                 let hold = match after.map(Step) {
                     Some(after) if !release => HoldLater(after),
                     after => Hold { after },
                 };
-                options.send(hold, "the run will hold", is_held).await
+                options.cluster.client()?.command(hold).await?;
+                eprintln!("the run will hold");
+                wait_for_hold(&options, Step(after.unwrap_or(0))).await
             }
             Command::Rewind { to, unverified, options } => {
                 let status = options.cluster.client()?.current_status(Detail::Hosts).await?;
@@ -287,6 +286,21 @@ pub async fn announce_job(client: &Client, began_at: LogId, resumes: bool) -> Re
             Err(Error::Refused(why)) if why.kind == RefusalKind::Overtaken => {}
             answer => return answer.map(drop),
         }
+    }
+    Ok(())
+}
+
+/// A stop before the step `after` ends no wait, because the next job trains on.
+async fn wait_for_hold(options: &Options, after: Step) -> anyhow::Result<()> {
+    let stands_still = |status: &Status| {
+        matches!(status.state, State::Held | State::Stopped)
+            && !status.is_suspended
+            && (status.step >= after || status.is_finished)
+    };
+    if options.wait {
+        let Status { step, state, summary, .. } = options.watch(stands_still).await?;
+        anyhow::ensure!(step >= after, "the run has finished after step {step}, before its hold");
+        eprintln!("{state}: {summary}");
     }
     Ok(())
 }

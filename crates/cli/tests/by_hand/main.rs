@@ -12,6 +12,7 @@ mod drains;
 mod held_runs;
 mod hosts;
 mod init;
+mod last_uploads;
 mod launchers;
 mod monitoring;
 mod operating;

@@ -68,10 +68,14 @@ async fn verify_others(
         &locator.checkpoints
     };
     let mut overtaken_runs = BTreeSet::new();
+    // After a stop nobody can read the disks, which says nothing against their copies.
+    let mut holders = locator.checkpoints.iter().flat_map(|it| &it.shards).flat_map(|it| &it.1);
+    let has_live_holder = holders.any(|it| it.address.is_some());
     for found in chosen.iter().filter(|it| verified.insert((it.run, it.step))) {
         overtaken_runs.remove(&found.run);
         let mut problems = verify(&locator, found).await;
-        let mut tiers = (found.on_disks, found.in_store);
+        let mut tiers = (found.on_disks && has_live_holder, found.in_store);
+        problems.retain(|(tier, _)| *tier == Tier::Store || has_live_holder);
         if !problems.is_empty() {
             // A live run clears old checkpoints, perhaps while one is being read.
             let later = args.location.search().await?;
@@ -96,6 +100,10 @@ async fn verify_others(
             (true, true) => sound("on the disks and in the store"),
             (true, false) => sound("on the disks"),
             (false, true) => sound("in the store"),
+            (false, false) if !found.in_store && !has_live_holder => {
+                all_sound &= chosen.iter().any(|it| it.in_store && it.step > found.step);
+                "not read, because only the disks have it and no host is running".into()
+            }
             (false, false) => {
                 all_sound &= args.step.is_none();
                 overtaken_runs.insert(found.run);

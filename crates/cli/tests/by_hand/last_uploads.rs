@@ -1,0 +1,49 @@
+//! What reaches the store at the end of a job, and what the commands then say.
+
+use std::fs;
+
+use rustix::process::Signal;
+use spareline_coordinator::status::State;
+
+use crate::cluster::{COORDINATORS, Cluster};
+
+const HOSTS: [&str; 3] = ["h0", "h1", "h2"];
+
+fn training() -> Cluster {
+    let mut cluster = Cluster::new();
+    let file = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    fs::write(cluster.path("run.toml"), file.replace("[run]", "[run]\nstore = 'store'")).unwrap();
+    cluster.start(&[COORDINATORS, HOSTS].concat());
+    cluster.run("init");
+    cluster.until_whole();
+    cluster
+}
+
+#[test]
+fn a_stop_ends_no_wait_for_a_later_hold_and_leaves_no_bad_copies() {
+    let mut cluster = training();
+    let mut hold = cluster.command("hold --after 1000000 --wait").spawn().unwrap();
+    cluster.until_whole();
+    HOSTS.iter().for_each(|name| cluster.signal(name, Signal::TERM));
+    assert_eq!(HOSTS.map(|name| cluster.exit_code(name)), [Some(0); 3]);
+    cluster.until("it has stopped", |it| it.state == State::Stopped);
+    let verified = cluster.try_run("checkpoint verify");
+    hold.kill().unwrap();
+    assert!(!hold.wait().unwrap().success());
+    assert!(verified.status.success(), "{verified:?}");
+}
+
+#[test]
+fn coordinators_that_go_first_see_to_it_that_the_store_still_has_the_last_step() {
+    let mut cluster = training();
+    cluster.run("hold --wait");
+    cluster.run("checkpoint save --durable");
+    let held = cluster.until("it is held", |it| it.state == State::Held);
+    let folder = cluster.path(&format!("store/{}/step-{:012}", held.run_id.unwrap(), held.step.0));
+    let mut files = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    let shard = files.find(|it| !it.ends_with("manifest.json")).unwrap();
+    fs::remove_file(&shard).unwrap();
+    COORDINATORS.iter().for_each(|name| cluster.signal(name, Signal::TERM));
+    assert_eq!(COORDINATORS.map(|name| cluster.exit_code(name)), [Some(0); 3]);
+    assert!(shard.exists());
+}
