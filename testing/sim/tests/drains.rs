@@ -233,13 +233,17 @@ fn a_save_follows_the_death_of_both_holders_of_a_stripe() {
 
 #[test]
 fn the_last_copy_of_a_shard_leaves_only_by_force_or_after_a_sigterm() {
-    for is_forced in [false, true] {
-        let (mut world, step) = pinned_with(0, StoredSumsMode::Trailing);
+    use StoredSumsMode::{Auto, Trailing};
+    for (mode, is_forced) in [(Auto, false), (Auto, true), (Trailing, false), (Trailing, true)] {
+        let (mut world, step) = pinned_with(0, mode);
         let leavers = shard_holders(&world, step);
         world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), FOR_GOOD));
         leavers.iter().for_each(|&node| world.inflict(Fault::Drain(node), Duration::ZERO));
         world.take_changes();
-        train(&mut world, 30);
+        match mode {
+            Trailing => train(&mut world, 30),
+            _ => world.run_for(LIMIT).unwrap(),
+        }
         let log = world.take_changes();
         assert!(log.iter().filter(|it| matches!(it, Change::Dismissed(_))).count() < 2);
         for &node in &leavers {

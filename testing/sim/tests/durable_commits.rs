@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Command, Ending, Step};
+use spareline_protocol::{Command, Ending, GlobalBatch, Step};
 use spareline_sim::{Determinism, Disk, Fault, Node, Shape, World};
 
 use crate::staging::{FOR_GOOD, at_step, holder};
@@ -137,6 +137,30 @@ fn a_hold_does_not_wait_for_a_step_that_no_disk_takes() {
         assert_eq!(world.committed(), Step(3));
         world.command(Command::Resume);
         train(&mut world, 3, 30);
+    }
+}
+
+#[test]
+fn groups_rejoin_and_hand_over_while_no_disk_takes_the_step() {
+    for (ranks, own_exchange) in [(1, false), (1, true), (2, true)] {
+        for global_batch in [GlobalBatch::default(), GlobalBatch::Constant, GlobalBatch::Balanced] {
+            let mut shape = Shape { own_exchange, spares_per_domain: 2, ..shape(3, ranks) };
+            (shape.spec.global_batch, shape.has_collectives) = (global_batch, ranks > 1);
+            shape.spec.min_groups = 2;
+            let mut world = at_step(shape, 1, 3);
+            world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), SECOND * 200));
+            let [node, leaver] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+            world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, SECOND);
+            assert_eq!(world.run_for(SECOND * 90), Ok(()));
+            assert_eq!(world.run_state().unwrap().participants().len(), 3);
+            world.inflict(Fault::Drain(leaver), Duration::ZERO);
+            assert_eq!(world.run_for(SECOND * 90), Ok(()));
+            assert_ne!(holder(&world, "g1r0"), leaver);
+            assert_eq!(world.run_state().unwrap().participants().len(), 3);
+            assert_eq!(world.committed(), Step(3));
+            train(&mut world, 3, 60);
+            assert_power_cut_redoes_nothing(&mut world);
+        }
     }
 }
 

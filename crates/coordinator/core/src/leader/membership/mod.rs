@@ -24,7 +24,7 @@ use super::{
     faults::{
         Faults,
         detector::Suspicion,
-        response::{ready_replacements, reconfigure},
+        response::{ready_replacements, reconfigure, release_before_kill},
     },
     recovery::Recovery,
 };
@@ -105,6 +105,26 @@ impl Roster {
         faults: &Faults,
         recovery: &Recovery,
     ) -> Membership {
+        let mut membership = Self::with_arrivals(view, digests);
+        let has_faster_spare = |slot| self.scheduler(view, &[], recovery).has_faster_spare(slot);
+        faults.evict_at_commit(view, has_faster_spare, &mut membership);
+        self.release_leavers(view, recovery, &mut membership);
+        membership
+    }
+
+    /// The same at the retry of a step that no disk takes, whose commit may never come.
+    pub fn next_try(&self, view: View, digests: &[Digest], recovery: &Recovery) -> Membership {
+        let mut membership = Self::with_arrivals(view, digests);
+        // Without a commit, these would only try their bad batches again.
+        let deferred = view.run_state.reviews().deferred.iter();
+        deferred.for_each(|it| membership.participants.remove(it.check.of));
+        release_before_kill(view, &mut membership);
+        self.release_leavers(view, recovery, &mut membership);
+        membership
+    }
+
+    /// Adds the groups and the replacements that have the state with these digests.
+    fn with_arrivals(view: View, digests: &[Digest]) -> Membership {
         let run_state = view.run_state;
         let agrees = |host| {
             view.holding(host)
@@ -124,8 +144,10 @@ impl Roster {
         // A replacement that came only during this round may be unable to fetch its sum.
         let ready = ready.filter(|_| !view.votes().is_sum_partial());
         membership.moves = ready.flatten().collect();
-        let has_faster_spare = |slot| self.scheduler(view, &[], recovery).has_faster_spare(slot);
-        faults.evict_at_commit(view, has_faster_spare, &mut membership);
+        membership
+    }
+
+    fn release_leavers(&self, view: View, recovery: &Recovery, membership: &mut Membership) {
         // If a host wants to leave and has no replacement, its group leaves the participants, as
         // long as a quorum remains.
         let still_unreplaced: GroupSet = unreplaced(view).collect();
@@ -134,9 +156,8 @@ impl Roster {
                 membership.participants.remove(group);
             }
         }
-        self.scheduler(view, &[], recovery).hand_over_in_a_pause(&self.unreplaced, &mut membership);
-        self.cordoned.at_commit(&self.scheduler(view, &[], recovery), &mut membership);
-        membership
+        self.scheduler(view, &[], recovery).hand_over_in_a_pause(&self.unreplaced, membership);
+        self.cordoned.at_commit(&self.scheduler(view, &[], recovery), membership);
     }
 
     /// What a commit with these participants for the next step says about the transfer.

@@ -120,6 +120,8 @@ impl Transfers {
             self.attempts.get(&group).is_some_and(|&(of, n)| of == version && n >= ATTEMPTS_MAX);
         // A replay may load its sums, and a pause has no round in which to transfer.
         run_state.phase() != Phase::Training
+            // A transfer gets on only with commits.
+            || run_state.stored_sums().lacks_disk()
             || view.resyncs_before_meeting()
             || spec.link_mbit > 0
             || spec.resync_mbit > 0

@@ -12,6 +12,7 @@
 use spareline_protocol::{Digest, Down, Generation, HostId, Now, Round, SectionVote, Step, Vote};
 
 use super::{
+    View,
     action::Action,
     context::Context,
     faults::Faults,
@@ -192,9 +193,28 @@ impl StepInFlight {
             SumVerdict::Wait => None,
             SumVerdict::Redo(entry) => {
                 self.redone_for_disks = Some(run_state.generation());
-                Some(*entry)
+                Self::regroup(view, &digests, results, parts).or(Some(*entry))
             }
         }
+    }
+
+    /// A retry with other hosts, if no disk takes the step's sum. One that comes may have the room for it.
+    fn regroup(
+        view: View,
+        digests: &[Digest],
+        results: &StepResults,
+        parts: Parts,
+    ) -> Option<Entry> {
+        let run_state = view.run_state;
+        if !run_state.stored_sums().lacks_disk() {
+            return None;
+        }
+        let mut membership = parts.membership.next_try(view, digests, parts.recovery);
+        (membership.tried, membership.redo) = (review::passed(view, results), true);
+        review::keep_an_older_group(view, &mut membership);
+        let has_changed = membership.participants != *run_state.participants()
+            || membership.moves.len() + membership.replacements.len() > 0;
+        has_changed.then(|| Entry::Reconfigure { generation: run_state.generation(), membership })
     }
 
     /// The entry that commits the step, and that lets groups rejoin or leave between two steps.
