@@ -32,8 +32,10 @@ pub enum SumDiskTask {
         own_blocks: Vec<(u32, Range<usize>)>,
         /// The size of the sum's largest block.
         block_bytes_max: u32,
-        /// The task fails if it would leave less than this of the disk free.
-        reserved_bytes: u64,
+        /// How much of the disk one checkpoint takes. The task fails if it leaves too little for those.
+        checkpoint_bytes: u64,
+        /// Whether the run stands still if no disk takes the file.
+        is_vital: bool,
     },
     /// Write a block into an open file. It replaces an earlier version of that block.
     Write {

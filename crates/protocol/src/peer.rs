@@ -113,8 +113,8 @@ pub enum PeerMessage {
         block_count: u32,
         /// The size of the sum's largest block.
         block_bytes_max: u32,
-        /// The copy must leave this much of the disk free.
-        reserved_bytes: u64,
+        /// How much of a disk one checkpoint takes.
+        checkpoint_bytes: u64,
     },
     /// Carries one block of such a stripe.
     KeepBlock {

@@ -61,6 +61,8 @@ pub struct Round {
     pub sum: SumHandling,
     /// The disks that the stripes of the sum avoid. They change only with `generation`.
     pub failed_disks: FailedDisks,
+    /// Whether the run has had to wait for a disk, so that sums may use some of the checkpoints' room.
+    pub has_lacked_disk: bool,
     /// Whether the backend's all-reduce may add the gradients, in an order of its own.
     pub uses_backend: bool,
     /// Hosts may delete the stored sums of the steps up to this one.

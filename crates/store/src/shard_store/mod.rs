@@ -23,5 +23,6 @@ mod stream;
 pub use self::{
     disk::check_local,
     handle::{Config, ShardStore, ShardStoreEvent},
+    name::folder_in,
     shard_writer::ShardWriter,
 };

@@ -29,6 +29,8 @@ pub struct StoredSums {
     failed_disks: FailedDisks,
     #[serde(default)]
     lacks_disk: bool,
+    #[serde(default)]
+    has_lacked_disk: bool,
 }
 
 /// The sum of the last committed step, while hosts may be writing it and the log does not list it.
@@ -104,12 +106,17 @@ impl StoredSums {
         self.lacks_disk
     }
 
+    /// Whether that has been so since the last restore.
+    pub(super) fn has_lacked_disk(&self) -> bool {
+        self.has_lacked_disk
+    }
+
     pub(super) fn set_failed_disks(&mut self, failed: FailedDisks) {
         self.failed_disks = failed;
     }
 
     pub(super) fn note_lack_of_disk(&mut self) {
-        self.lacks_disk = true;
+        (self.lacks_disk, self.has_lacked_disk) = (true, true);
     }
 
     pub(super) fn has_room_for(&self, step: Step) -> bool {
@@ -163,6 +170,6 @@ impl StoredSums {
 
     pub(super) fn on_restore(&mut self) {
         self.recomputed.clear();
-        (self.is_full, self.lacks_disk) = (false, false);
+        (self.is_full, self.lacks_disk, self.has_lacked_disk) = (false, false, false);
     }
 }

@@ -365,8 +365,8 @@ impl Host {
                 self.stored_sums.loader.on_block(now, from, file, block);
             }
             PeerMessage::NoStoredBlocks(file) => self.stored_sums.loader.on_refused(from, file),
-            PeerMessage::KeepStripe { file, block_count, block_bytes_max, reserved_bytes } => {
-                let sizes = (block_count, block_bytes_max, reserved_bytes);
+            PeerMessage::KeepStripe { file, block_count, block_bytes_max, checkpoint_bytes } => {
+                let sizes = (block_count, block_bytes_max, checkpoint_bytes);
                 self.stored_sums.on_stripe(view, peer, file, sizes, out);
             }
             PeerMessage::KeepBlock { file, block } => {

@@ -242,6 +242,7 @@ impl Driver {
     fn start_sum_store(&mut self, run: RunId) {
         let config = sum_store::Config {
             folder: self.folder.path().join("sums").join(run.to_string()),
+            shard_folder: shard_store::folder_in(self.folder.path(), run),
             history: self.history.clone(),
             hooks: self.context.hooks.clone(),
         };

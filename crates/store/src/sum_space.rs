@@ -1,0 +1,121 @@
+//! How much of a disk the stored sums may take.
+//!
+//! Checkpoints and other programs need the disk too, so a host's sums leave as much as they take,
+//! besides the room for its shards. Many hosts on one disk would still leave almost nothing
+//! together, so they also stop at a floor that is the same for all of them.
+
+use std::{fs, path::Path};
+
+/// A large disk that is nearly full of other data should still take sums.
+const FLOOR_BYTES_MAX: u64 = 4 << 30;
+const CHECKPOINTS_RESERVED: u64 = 4;
+
+/// A file that is to be made. See [`spareline_protocol::SumDiskTask::Create`].
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub size_bytes: u64,
+    pub checkpoint_bytes: u64,
+    pub is_vital: bool,
+}
+
+#[derive(Default)]
+pub struct Space {
+    /// By this host's sums.
+    pub used_bytes: u64,
+    free_bytes: u64,
+    /// The most that was free but for those sums, since there last were none.
+    room_bytes: u64,
+}
+
+impl Space {
+    /// The room must not shrink as other hosts' sums fill the same disk. But a host that has no sum
+    /// left to free goes by what is free now, or no step might ever commit again.
+    pub fn note_free(&mut self, free_bytes: u64) {
+        let former_bytes = if self.used_bytes == 0 { 0 } else { self.room_bytes };
+        self.room_bytes = former_bytes.max(free_bytes.saturating_add(self.used_bytes));
+        self.free_bytes = free_bytes;
+    }
+
+    /// `shard_bytes` gives how much of their room the checkpoints have taken already.
+    pub fn takes(&self, request: Request, shard_bytes: impl FnOnce() -> u64) -> bool {
+        let Request { size_bytes, checkpoint_bytes, is_vital } = request;
+        let Some(left) = self.free_bytes.checked_sub(size_bytes) else { return false };
+        let slack = (self.room_bytes / 4).min(FLOOR_BYTES_MAX) + size_bytes;
+        let leaves = |reserve: u64| left >= reserve.saturating_add(slack + self.used_bytes);
+        let whole_reserve = checkpoint_bytes.saturating_mul(CHECKPOINTS_RESERVED);
+        if leaves(whole_reserve) {
+            return true;
+        }
+        let reserve = whole_reserve.saturating_sub(shard_bytes()).max(checkpoint_bytes);
+        // A refusal makes the run save and free its sums. So a vital file leaves only the room that
+        // this could bring back, or the run would wait for ever.
+        match left.saturating_add(self.used_bytes) {
+            at_best if !is_vital || at_best >= reserve.saturating_add(slack) => leaves(reserve),
+            at_best if at_best >= checkpoint_bytes => left >= checkpoint_bytes.max(self.used_bytes),
+            _ => left >= self.used_bytes,
+        }
+    }
+}
+
+/// The size of the files in a folder, as far as it can be read.
+pub fn folder_bytes(folder: &Path) -> u64 {
+    let entries = fs::read_dir(folder).into_iter().flatten().map_while(Result::ok);
+    entries.filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: u64 = 1 << 20;
+    const FILE: Request = Request { size_bytes: MB, checkpoint_bytes: 0, is_vital: false };
+
+    /// What is left of `free_bytes` once these hosts on one disk have taken as many files as they will.
+    fn left_by(hosts: usize, mut free_bytes: u64, request: Request, shard_bytes: u64) -> u64 {
+        let (room_bytes, mut used) = (free_bytes, vec![0; hosts]);
+        for host in (0..hosts).cycle() {
+            let space = Space { used_bytes: used[host], free_bytes, room_bytes };
+            if !space.takes(request, || shard_bytes) {
+                break;
+            }
+            used[host] += request.size_bytes;
+            free_bytes -= request.size_bytes;
+        }
+        free_bytes
+    }
+
+    #[test]
+    fn any_number_of_hosts_leave_a_quarter_of_a_small_disk_free() {
+        for hosts in [1, 8, 1000] {
+            assert!((2 << 30..6 << 30).contains(&left_by(hosts, 8 << 30, FILE, 0)), "{hosts}");
+        }
+    }
+
+    #[test]
+    fn a_disk_that_other_data_has_nearly_filled_takes_sums_once_the_old_ones_are_freed() {
+        let takes_file = |room_bytes, used_bytes| {
+            let mut space = Space { room_bytes, used_bytes, free_bytes: 0 };
+            space.note_free(90 * MB);
+            space.takes(FILE, || 0)
+        };
+        assert!(takes_file(0, 0) && takes_file(0, MB));
+        assert!(!takes_file(100 << 30, MB) && takes_file(100 << 30, 0));
+    }
+
+    #[test]
+    fn sums_leave_room_for_four_checkpoints_in_all_and_always_for_the_next() {
+        let request = Request { checkpoint_bytes: 100 * MB, ..FILE };
+        let left = [0, 2, 3, 9].map(|saved| left_by(1, 800 * MB, request, saved * 100 * MB) / MB);
+        assert_eq!(left, [700, 600, 550, 550]);
+    }
+
+    #[test]
+    fn a_vital_sum_is_taken_whenever_it_fits_but_older_ones_make_way_for_a_checkpoint() {
+        let request = Request { checkpoint_bytes: 100 * MB, is_vital: true, ..FILE };
+        for free in 1..1000 {
+            let left = left_by(1, free * MB, request, 0) / MB;
+            assert!(left < free && (free <= 100 || left >= 100), "{left} of {free}");
+        }
+        assert_eq!(left_by(1, 800 * MB, request, 0), 700 * MB);
+    }
+}
