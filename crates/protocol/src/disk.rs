@@ -86,6 +86,8 @@ pub enum SumDiskEvent {
         /// The operating system's error.
         why: String,
     },
+    /// These files were listed or written, and have since been removed or damaged by something else.
+    Lost(Vec<SumFile>),
     /// The answer to [`SumDiskTask::Read`].
     Read {
         /// As in the task.

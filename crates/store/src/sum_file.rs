@@ -12,7 +12,7 @@ use bytes::{Buf, Bytes};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use spareline_protocol::{Chunk, StoredBlock, SumFile};
 
-use crate::direct::Run;
+use crate::{direct::Run, shard_store::stamp::Stamp};
 
 const HEADER_BYTES: usize = 8;
 /// Follows the last block of a finished file.
@@ -107,25 +107,58 @@ impl OpenFile {
         self.file.set_len(self.end + trailer.len() as u64)?;
         self.unsynced_bytes += trailer.len();
         self.sync(folder)?;
-        // A sum is hardly ever read, so its pages should not push others out of the cache.
-        let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
+        Stamp::backdate(&self.file);
+        drop_pages(&self.file);
         Ok(checksum)
     }
 }
 
 /// The total of the checksums, if the file has every block that it was finished with.
-pub fn verify(file: &File, name: SumFile) -> io::Result<u32> {
-    let trailer = last_bytes::<TRAILER_BYTES>(file)?;
-    let mut fields = &trailer[..];
-    let [count, block_bytes_max, expected] = [(); 3].map(|()| fields.get_u32_le());
+/// `pace` is told the size of each block that has been read.
+pub fn verify(file: &File, name: SumFile, pace: impl Fn(usize)) -> io::Result<u32> {
+    let [count, block_bytes_max, expected] = trailer(file)?;
     let (Chunk { index, of }, mut total) = (name.stripe, 0u32);
     for block in (index..u32::MAX).step_by(of as usize).take(count as usize) {
-        total = total.wrapping_add(read_block(file, name, block_bytes_max, block)?.checksum);
+        let block = read_block(file, name, block_bytes_max, block)?;
+        total = total.wrapping_add(block.checksum);
+        pace(block.bytes.len());
     }
     if total != expected {
         return Err(damaged());
     }
     Ok(total)
+}
+
+/// Like [`verify`], but from the disk itself. A file that has only the mark can be served, and passes.
+pub fn scrub(path: &Path, name: SumFile, pace: impl Fn(usize)) -> io::Result<()> {
+    if !is_finished(path)? {
+        return Err(damaged());
+    }
+    let file = File::open(path)?;
+    let Some(body_bytes) = file.metadata()?.len().checked_sub(TRAILER_BYTES as u64) else {
+        return Ok(());
+    };
+    let [count, block_bytes_max, _] = trailer(&file)?;
+    if block_bytes_max > BLOCK_BYTES_MAX
+        || body_bytes.div_ceil(slot_bytes(block_bytes_max)) != u64::from(count)
+    {
+        return Ok(());
+    }
+    drop_pages(&file);
+    let outcome = verify(&file, name, pace);
+    drop_pages(&file);
+    outcome.map(drop)
+}
+
+/// A sum is hardly ever read, so its pages should not push others out of the cache.
+fn drop_pages(file: &File) {
+    let _ = fadvise(file, 0, None, Advice::DontNeed);
+}
+
+fn trailer(file: &File) -> io::Result<[u32; 3]> {
+    let trailer = last_bytes::<TRAILER_BYTES>(file)?;
+    let mut fields = &trailer[..];
+    Ok([(); 3].map(|()| fields.get_u32_le()))
 }
 
 /// Without the trailer.

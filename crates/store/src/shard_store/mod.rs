@@ -16,7 +16,7 @@ mod name;
 mod partial;
 mod serve;
 mod shard_writer;
-mod stamp;
+pub(crate) mod stamp;
 mod store_thread;
 mod stream;
 
