@@ -114,13 +114,16 @@ fn a_host_that_hangs_again_beside_a_lone_group_costs_under_30_s() {
 
 #[test]
 fn a_batch_that_never_ends_is_skipped_before_it_has_taken_every_group() {
-    for mode in [Constant, Balanced] {
+    // Shorter tries cannot tell it from a long batch, so two machines each give it `load_batch`.
+    // By default those follow tries of 21 s and 81 s.
+    let limits = [(Some(Duration::from_secs(20)), 120.0), (None, 2.0 * 300.0 + 102.0 + 30.0)];
+    for (mode, (load_batch, limit_s)) in limits.map(|it| [(Constant, it), (Balanced, it)]).concat()
+    {
         let mut shape = shape(mode, 8);
-        // Shorter tries cannot tell it from a long batch. Two machines each give it this much.
-        shape.spec.timeouts.load_batch = Duration::from_secs(20);
+        shape.spec.timeouts.load_batch = load_batch.unwrap_or(shape.spec.timeouts.load_batch);
         let mut world = at_step(shape, 0, 6);
         world.lengthen(GroupId(1), 1, FOR_GOOD);
-        assert!(commits(&mut world, 3, 120.0), "{mode:?}");
+        assert!(commits(&mut world, 3, limit_s), "{mode:?} {limit_s}");
         let run_state = world.run_state().unwrap();
         assert_eq!(run_state.steps().skipped().len(), 1);
         assert!(run_state.participants().len() >= 5);

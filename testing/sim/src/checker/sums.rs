@@ -24,10 +24,30 @@ impl World {
     }
 
     pub(super) fn note_lack_of_disk(&mut self, by: Node) {
-        if self.run_state_of(by).is_some_and(|it| it.stored_sums().lacks_disk()) {
-            let ledger = Rc::make_mut(&mut self.checker.ledger);
-            ledger.release_saved_sums(|step| self.checker.replay.resumes_at(step));
+        let stuck = self.run_state_of(by).filter(|it| it.stored_sums().lacks_disk());
+        let Some(step) = stuck.map(|it| it.position().next()) else { return };
+        if self.failed_sums(step).next().is_none() {
+            return self
+                .breach_promise(format!("step {step} lacks a disk, though none has failed"));
         }
+        let ledger = Rc::make_mut(&mut self.checker.ledger);
+        ledger.release_saved_sums(|step| self.checker.replay.resumes_at(step));
+    }
+
+    /// The files that a host's disk has had for longer than `sum_write`. A clock may run a little fast.
+    pub(crate) fn overdue_sums(&self, node: Node) -> impl Iterator<Item = SumFile> {
+        let limit = self.shape.spec.timeouts.sum_write.mul_f64(0.98);
+        self.hosts[node.0]
+            .unsynced_sums
+            .iter()
+            .filter(move |it| self.now > it.1 + limit)
+            .map(|it| it.0)
+    }
+
+    /// The files that disks have in fact refused or been late with, while this step was in flight.
+    fn failed_sums(&self, step: Step) -> impl Iterator<Item = SumFile> {
+        let past = self.checker.failed_sums.iter().filter(move |it| it.0 == step).map(|it| it.1);
+        past.chain(self.host_nodes().flat_map(|node| self.overdue_sums(node)))
     }
 
     /// Whether a host has yet to sync its stripe of the last committed step.
@@ -128,7 +148,9 @@ impl World {
         let Some(run_state) = self.run_state_of(by) else { return };
         let is_awaited = |&(file, since): &(SumFile, Time)| {
             // A step that can be computed again waits only once, and not for the disks that take over.
-            let has_taken_over = run_state.stored_sums().failed_disks().has_rank(file.rank);
+            let is_replaced = |it: SumFile| it.rank == file.rank && it.generation < file.generation;
+            let has_taken_over = run_state.stored_sums().failed_disks().has_rank(file.rank)
+                && self.failed_sums(step).any(is_replaced);
             file.step == step
                 && !(has_taken_over && self.shape.determinism == Determinism::Always)
                 && !self.checker.synced_sums.contains(&file)

@@ -110,6 +110,8 @@ pub struct Checker {
     pub paired_at: Time,
     /// The files that some host has synced.
     pub synced_sums: BTreeSet<SumFile>,
+    /// The files that a disk has refused or been late with, each with a step that this has affected.
+    pub failed_sums: BTreeSet<(Step, SumFile)>,
     /// A shard whose copies are all in one rank or domain, and since when.
     pub crowded: Option<(Shard, Time)>,
     /// The processes that have got SIGTERM.

@@ -65,7 +65,7 @@ impl World {
         }
         let sync_time = self.shape.sum_sync_time;
         if let SumDiskTask::Remove(file) = task {
-            self.hosts[node.0].unsynced_sums.retain(|(other, _)| *other != file);
+            self.end_sync(node, file);
         }
         let host = &self.hosts[node.0];
         let is_idle = host.sum_tasks_queued == 0 && host.sum_disk_busy_until < self.now;
@@ -108,7 +108,7 @@ impl World {
     }
 
     pub(super) fn on_sum_synced(&mut self, node: Node, file: SumFile) {
-        self.hosts[node.0].unsynced_sums.retain(|(other, _)| *other != file);
+        self.end_sync(node, file);
         if let Some(content) = self.hosts[node.0].disk.sums.files.get_mut(&file) {
             content.is_synced = true;
             self.checker.synced_sums.insert(file);
@@ -116,6 +116,14 @@ impl World {
             let checksum = checksums.fold(0, u32::wrapping_add);
             self.tell_host(node, Event::SumDisk(SumDiskEvent::Written { file, checksum }));
         }
+    }
+
+    fn end_sync(&mut self, node: Node, file: SumFile) {
+        if self.overdue_sums(node).any(|it| it == file) {
+            let steps = [file.step, self.committed().next()];
+            self.checker.failed_sums.extend(steps.map(|step| (step, file)));
+        }
+        self.hosts[node.0].unsynced_sums.retain(|(other, _)| *other != file);
     }
 
     fn perform_sum_task(&mut self, node: Node, task: SumDiskTask) {
@@ -176,7 +184,8 @@ impl World {
             }
         };
         if let SumDiskEvent::Failed { file, .. } = event {
-            self.hosts[node.0].unsynced_sums.retain(|(other, _)| *other != file);
+            self.checker.failed_sums.insert((file.step, file));
+            self.end_sync(node, file);
         }
         let background_work = BackgroundWork::Event(Box::new(Event::SumDisk(event)));
         self.after(Duration::ZERO, node, Local::Host(background_work));
