@@ -118,6 +118,8 @@ class MetricsFormat:
         }
         #: Whether any rank of the group passes `divide_by`.
         self.is_divided: bool = merged["has_divisor"]
+        #: Whether any rank of the group passes `stats`.
+        self.has_stats = bool(self._statistics)
         is_used = self.is_divided or self._statistics
         self.floats = 1 + sum(each.floats for each in self._statistics.values()) if is_used else 0
 
