@@ -628,8 +628,8 @@ def test_a_noisy_cpu_does_not_ask_for_gloos_slower_all_reduce(monkeypatch):
     assert claims[-2:] == [(False, True)] * 2
 
 
-@pytest.mark.parametrize("is_timed", [False, True])
-def test_a_timer_in_stats_is_reported_but_widens_no_tolerance(is_timed: bool, monkeypatch):
+@pytest.mark.parametrize("clock", [None, time.perf_counter, lambda: int(time.time() / 60)])
+def test_a_timer_in_stats_is_reported_but_widens_no_tolerance(clock, monkeypatch):
     answer, claims = _Host.answer, []
     spareline.host_local("claims")
 
@@ -639,13 +639,13 @@ def test_a_timer_in_stats_is_reported_but_widens_no_tolerance(is_timed: bool, mo
         answer(host, done)
 
     def step_with_stats(run, loss=None):
-        return step(run, loss, stats={"time": time.perf_counter() % 1 if is_timed else 0.5})
+        return step(run, loss, stats=clock and {"time": clock()})
 
     step = spareline.Run.step
     monkeypatch.setattr(_Host, "answer", note_claim)
     monkeypatch.setattr(spareline.Run, "step", step_with_stats)
     Stepped().train(2)
-    assert claims[-2:] == [(is_timed, False, False)] * 2
+    assert claims[-2:] == [(clock is not None, False, False)] * 2
 
 
 @pytest.mark.parametrize(("size", "share_of_passes"), [(1e-3, 1), (0.5, 1), (0.5, 0.3)])
