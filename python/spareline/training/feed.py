@@ -420,14 +420,17 @@ class Feed:
             yield
 
     def _load_ahead(self, batch_id: BatchId, ahead: int) -> None:
+        # A cache may have an earlier batch, so this looks back only in the last step.
+        if (last := self._trainer.last_step) is not None and last > self._position.step:
+            ahead = min(ahead, last - self._position.step)
         if (other := self._ahead_of(batch_id, ahead)) != batch_id:
             self.source(other)
 
     def _ahead_of(self, batch_id: BatchId, ahead: int) -> BatchId:
-        """The data may end with the run's last step, so that one looks back instead."""
+        """The data may end with the run's last step. Once that has been tried, this looks back."""
         last = self._trainer.last_step
         left = ahead if last is None else last - self._position.step
-        offset = min(ahead, left) if left > 0 else -min(ahead, batch_id.batch)
+        offset = min(ahead, left) if ahead < 2 * left else -min(ahead, batch_id.batch)
         return replace(batch_id, batch=batch_id.batch + offset)
 
     def _borrow(self, batch_id: BatchId) -> bytes:
