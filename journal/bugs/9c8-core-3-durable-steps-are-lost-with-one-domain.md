@@ -16,3 +16,6 @@ A run that has ended, and a coordinator that does not lead, know no live copies 
 **Tests.** `a_lane_in_one_domain_keeps_a_copy_of_each_sum_in_another` and `a_sum_that_a_narrow_link_keeps_on_one_machine_is_not_durable`.
 
 **Cost.** Such a lane sends its gradient to another domain in each step. `durable_step` can fall when a host dies, and trails by a step while a keeper's copy does. Each status visits every stripe.
+
+**Tried.** The only group of a noisy run sent its copy whatever its link, and its next vote waited up to three times as long as the link needs. In the simulator its first steps were still not durable,
+and `a_first_copy_is_awaited_for_as_long_as_its_link_needs` missed its limit. On real processes the case then saw no recent checkpoint in the store for two minutes. We did not find out why, and took the change back.
