@@ -33,6 +33,8 @@ use crate::{
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long `spareline init` may take to record a run that has begun.
+const RECORD_DELAY: Duration = Duration::from_secs(10);
 
 /// Start this machine's hosts of a run, and restart each one that ends
 ///
@@ -102,7 +104,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         let client = Client::for_launcher(coordinators.clone(), Network::new("launcher", security))
             .only_for(Addressee::named_in(&file));
         let status = tokio::select! {
-            status = status_of(&client, args.cluster.addressee(&file)) => status?,
+            status = status_of_latest(&client, || args.cluster.addressee(&file)) => status?,
             _ = signals.next() => bail!(
                 "no leader has answered, so it is not known whether the run is saved\n\n\
                  hint: no host was started; start the job again"
@@ -138,6 +140,22 @@ async fn status_of(client: &Client, mut run: Addressee) -> Result<Status, Error>
         return first_status(&client.clone().only_for(run)).await;
     }
     outcome
+}
+
+/// A launcher may start before the `spareline init` that replaces the ID on record for its file.
+async fn status_of_latest(client: &Client, run: impl Fn() -> Addressee) -> Result<Status, Error> {
+    let mut refused_at = None;
+    loop {
+        let run = run();
+        let has_id = run.id.is_some();
+        let outcome = status_of(client, run).await;
+        let may_be_stale = has_id
+            && matches!(&outcome, Err(Error::Refused(why)) if why.kind == RefusalKind::OtherRun);
+        if !may_be_stale || refused_at.get_or_insert_with(Instant::now).elapsed() >= RECORD_DELAY {
+            return outcome;
+        }
+        tokio::time::sleep(STATUS_TIMEOUT).await;
+    }
 }
 
 async fn has_runs(store: &str) -> bool {

@@ -96,6 +96,19 @@ fn a_file_steers_only_the_run_that_it_has_begun_last() {
 }
 
 #[test]
+fn a_launcher_may_start_before_its_file_begins_another_run() {
+    let mut cluster = Cluster::new();
+    fs::write(cluster.path("run.toml.id"), "0123456789abcdef\n").unwrap();
+    cluster.launch("m", &["--hosts", "3"]);
+    eventually("it waits", || cluster.log_of("m").contains("waiting").then_some(()));
+    cluster.start(&COORDINATORS);
+    cluster.run("init");
+    cluster.until_whole();
+    cluster.run("stop");
+    assert_eq!(cluster.exit_code("m"), Some(0));
+}
+
+#[test]
 fn an_absent_store_is_not_taken_for_an_empty_one() {
     let mut cluster = with_store("mount-point/store");
     fs::create_dir(cluster.path("mount-point")).unwrap();
