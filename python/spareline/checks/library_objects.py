@@ -1,8 +1,10 @@
 """Takes back what the warm-up's update leaves in a library's objects, such as a clipper's norms.
 
-Only plain data goes back. A file or a connection that such an object has opened stays.
+Only plain data goes back. A file or a connection that such an object has opened stays. So does all
+of an object that threads share, such as a future, since another thread may have changed it.
 """
 
+import threading
 from collections import deque
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -19,6 +21,13 @@ from spareline.tensors import have_same_bytes
 
 #: Anything larger is taken for data.
 _ITEMS_MAX, _DEPTH_MAX = 4096, 3
+_OF_THREADS = (
+    type(threading.Lock()),
+    type(threading.RLock()),
+    threading.Condition,
+    threading.Event,
+    threading.Thread,
+)
 
 
 def plan_undoing(search: Search, saved: set[int], undo: ExitStack) -> None:
@@ -26,8 +35,9 @@ def plan_undoing(search: Search, saved: set[int], undo: ExitStack) -> None:
     watched = {(it.owner, it.key) for it in search.variables}
     for owner in (search.found[it] for it in search.of_libraries - saved):
         with unless_unreadable:
-            if not isinstance(owner, nn.Module | Optimizer):
-                table = vars(owner)
+            table = vars(owner)
+            is_shared = any(issubclass(type(it), _OF_THREADS) for it in table.values())
+            if not (is_shared or isinstance(owner, nn.Module | Optimizer)):
                 scripts = {key for place, key in watched if place == id(owner)}
                 plain = {k: it for k, it in table.items() if k not in scripts and _is_plain(it)}
                 undo.callback(_assign_again, table, plain, scripts | table.keys() - plain.keys())

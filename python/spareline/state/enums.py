@@ -15,10 +15,10 @@ Found = tuple[Sequence[Any], bool, str]
 def find(node: Any, path: Sequence[Any] = ()) -> list[Found]:
     """`node` is from `tree.encode`."""
     if isinstance(node, _BASES):
-        return [] if type(node) in _PLAIN else [(path, False, _name(type(node)))]
+        return [(path, False, _name(type(node)))] if _keeps_class(node) else []
     found: list[Found] = []
     if isinstance(node, dict):
-        found += [([*path, it], True, _name(type(it))) for it in node if type(it) not in _PLAIN]
+        found += [([*path, it], True, _name(type(it))) for it in node if _keeps_class(it)]
     for key, item in node.items() if isinstance(node, dict) else enumerate(node or ()):
         if type(item) not in _PLAIN:
             found += find(item, [*path, key])
@@ -41,6 +41,13 @@ def restore(node: Any, found: Sequence[Found]) -> Any:
     if found and isinstance(node, list):
         return [restore(it, inner.get(index, ())) for index, it in enumerate(node)]
     return node
+
+
+def _keeps_class(value: object) -> bool:
+    """One with attributes of its own, as tomlkit's numbers have, would be broken without them."""
+    if type(value) in _PLAIN:
+        return False
+    return isinstance(value, Enum) or object.__getstate__(value) is None
 
 
 def _member(name: str, value: Any) -> Any:

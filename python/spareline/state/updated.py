@@ -7,6 +7,7 @@ from typing import NamedTuple
 import torch
 from torch import Tensor
 
+from spareline.heuristics import unless_unreadable
 from spareline.state import digest
 from spareline.state.constants import Constants, can_be_state, is_host_local
 from spareline.state.shard import Content, Shard
@@ -39,6 +40,8 @@ class Updated:
         self._values: dict[str, _Value] = {}
         #: What updates and shards have left in their places.
         self._left: Look = {}
+        #: Where passes leave a result with a history, such as an auxiliary loss. That is no state.
+        self._of_passes: set[str] = set()
 
     def intact(self) -> dict[str, object]:
         """Those that are still as an update or a shard has left them."""
@@ -57,9 +60,12 @@ class Updated:
     @contextmanager
     def saving_changes(self) -> Iterator[None]:
         before = self.look()
+        self._of_passes.update(name for name, (it, _) in before.items() if _has_history(it))
         yield
         for name in self._changes_since(before):
             self._constants.accept(name)
+            if name in self._of_passes:
+                continue
             now = getattr(*self._constants.places[name], None)
             if not is_host_local(name) and (now is None or can_be_state(now)):
                 self._keep(name, _value_of(name, None if now is None else now.clone()))
@@ -121,6 +127,12 @@ class Updated:
     def _changes_since(self, before: Look) -> set[str]:
         touched = (name for name, now in self.look().items() if not _is_same(now, before[name]))
         return {*touched, *self._constants.changed()}
+
+
+def _has_history(value: object) -> bool:
+    with unless_unreadable:
+        return isinstance(value, Tensor) and value.grad_fn is not None
+    return False
 
 
 def _is_same(first: tuple[object, int], second: tuple[object, int]) -> bool:

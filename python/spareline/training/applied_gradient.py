@@ -15,7 +15,7 @@ from torch import Tensor
 import spareline
 
 (_TORCH,) = torch.__path__
-#: To clear, convert or copy a module needs no gradient, but `torch.nn.utils` takes norms.
+#: To convert or copy a module needs no gradient, but `torch.nn.utils` takes norms.
 _BLIND, _SEEING = (f"{_TORCH}/", f"{spareline.__path__[0]}/"), f"{_TORCH}/nn/utils/"
 _OWN: Any = Tensor.grad
 
@@ -47,8 +47,9 @@ class AppliedGradient:
     def __get__(self, tensor: Tensor | None, _: type | None = None) -> Any:
         if tensor is None:
             return _OWN
-        file = sys._getframe(1).f_code.co_filename
+        file = (caller := sys._getframe(1).f_code).co_filename
         is_blind = file.startswith(_BLIND) and not file.startswith(_SEEING)
+        is_blind &= caller.co_name != "zero_grad"
         if (own := _OWN.__get__(tensor)) is not None or is_blind:
             return own
         if (key := id(tensor)) not in self._made and (view := self._views.get(key)) is not None:

@@ -13,7 +13,7 @@ from typing import cast
 import torch
 
 from spareline import launcher
-from spareline._native import Host, Task, has_caught_sigterm
+from spareline._native import Host, SparelineError, Task, has_caught_sigterm
 from spareline.errors import GroupBroken
 from spareline.training.repeated_hook import Kept, RepeatedHook, Yes
 from spareline.training.trainer import Trainer
@@ -150,6 +150,13 @@ class FollowUp:
                 self._repeat = repeat
                 with repeat:
                     trainer.setup.on_step(trainer.commit_of(step, updates))
+            except (SparelineError, GroupBroken):
+                raise
+            except Exception as error:
+                # The first call got further, perhaps with tensors that it has then used up.
+                if repeat.has_asked or not repeat.must_ask or launcher.is_fault_of_a_machine(error):
+                    raise
+                _log.exception("on_step cannot run twice in step %d", updates)
             finally:
                 self._repeat = None
                 kept.restore()

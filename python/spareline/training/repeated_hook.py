@@ -3,12 +3,13 @@
 The numbers in the state go back to where that call found them, so the script decides as it did
 then. No host keeps the earlier values of larger tensors. Those stay as the first call left them:
 the script's writes to its averages are left out, and any other change is undone when it asks who is
-the main one.
+the main one. Neither holds for weights that the script swaps or backs up, since it puts those back.
 """
 
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
+from weakref import WeakSet
 
 import torch
 from torch import Tensor
@@ -16,10 +17,15 @@ from torch.overrides import TorchFunctionMode
 
 from spareline.layout import local
 from spareline.parallel.process_group import tensors_in
+from spareline.state.digest import of_tensors
 from spareline.state.initial import InitialState
 from spareline.tensors import storage_address
 from spareline.training.small_state import SmallState
 from spareline.training.trainer import Trainer
+
+#: How the names end of functions that put one tensor into another. The second assigns to `data`.
+_MOVES = "copy_", "__set__"
+_BACKUPS = "clone", "cpu", "__deepcopy__"
 
 
 class Kept:
@@ -68,6 +74,15 @@ class RepeatedHook(TorchFunctionMode):
         self.must_ask, self.has_asked = len(moments) > 1, False
         #: The memory of the tensors to which the script cannot write.
         self._held: set[int] = set()
+        #: Those of them that it has copied, and may therefore overwrite for a while.
+        self._released: set[int] = set()
+        self._copies: WeakSet[torch.UntypedStorage] = WeakSet()
+        #: The trained weights, by their memory.
+        self._weights: dict[int, list[Tensor]] = {}
+        for weight in self._state.trained.values():
+            self._weights.setdefault(storage_address(local(weight)), []).append(weight)
+        #: Those that it has overwritten with an average, and their digests before.
+        self._swapped: dict[int, tuple[Tensor, int]] = {}
         #: How many `writable` blocks are open.
         self._depth = 0
 
@@ -78,8 +93,10 @@ class RepeatedHook(TorchFunctionMode):
     def on_question(self) -> None:
         if self._depth and self.has_asked:
             return
-        with self._with_final_numbers():
-            self._kept.restore()
+        if all(_digest(it) == before for it, before in self._swapped.values()):
+            self._swapped.clear()
+            with self._with_final_numbers():
+                self._kept.restore()
         if self._at_question:
             with self.writable():
                 self._at_question.pop().put_into(self._state)
@@ -118,13 +135,38 @@ class RepeatedHook(TorchFunctionMode):
         self, func: Any, types: object, args: Sequence[Any] = (), kwargs: Any = None
     ) -> Any:
         kwargs = kwargs or {}
-        if not torch.compiler.is_compiling() and self._held:
-            name = getattr(func, "__name__", "")
-            is_in_place = name.endswith("_") and not name.endswith(("__", "requires_grad_"))
-            target = args[0] if is_in_place and args else kwargs.get("out")
-            if not self._held.isdisjoint(_addresses(list(tensors_in([target])))):
-                return target
-        return func(*args, **kwargs)
+        if torch.compiler.is_compiling() or not self._held:
+            return func(*args, **kwargs)
+        name = getattr(func, "__name__", "")
+        is_in_place = name.endswith("_") and not name.endswith(("__", "requires_grad_"))
+        target = args[0] if is_in_place and args else kwargs.get("out")
+        if self._held_in(target) - self._released:
+            return target
+        if name.endswith(_MOVES):
+            for pair in zip(tensors_in(args[:1]), tensors_in(args[1:2]), strict=False):
+                self._note_move(*pair)
+        result = func(*args, **kwargs)
+        if name in (*_BACKUPS, "to") and (held := self._held_in(args[:1])):
+            self._copies.add(local(result).untyped_storage())
+            self._released.update(held if name in _BACKUPS else ())
+        return result
+
+    def _held_in(self, value: object) -> set[int]:
+        return self._held & _addresses(list(tensors_in([value])))
+
+    def _note_move(self, target: Tensor, source: Tensor) -> None:
+        if not _addresses([source]):
+            return
+        if (held := self._held_in(source)) or local(source).untyped_storage() in self._copies:
+            for address in _addresses([target]):
+                for weight in self._weights.get(address, ()):
+                    self._released |= held
+                    if id(weight) not in self._swapped:
+                        self._swapped[id(weight)] = weight, _digest(weight)
+
+
+def _digest(weight: Tensor) -> int:
+    return of_tensors({"": weight})
 
 
 def _addresses(tensors: Sequence[Tensor]) -> set[int]:
