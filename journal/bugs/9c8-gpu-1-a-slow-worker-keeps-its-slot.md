@@ -11,3 +11,5 @@ Ids: 9c8-gpu-1. Found by the tests on the fake GPU.
 **Tests.** That one. It is no expected failure any more.
 
 **Cost.** None.
+
+**Attack.** An independent reader agreed that the old delay was wrong under load. The new one is larger on an idle machine too, and the test failed once when other load began in mid-test and stretched the steps from 1 s to 14 s. The delay that the slow GPU causes in the exchange counts as the usual step, which raises its limit. That is open.

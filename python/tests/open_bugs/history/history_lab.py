@@ -5,7 +5,7 @@ leaves and no process outlives the script. It needs `unshare`, `nsenter`, `setpr
 
 A power cut is modelled by a small preloaded library. At each fsync it keeps a copy of the file, or
 of the folder's listing. `Lab.power_cut` kills the machine and rebuilds its disk from those copies.
-The same library can make a disk slow, or make its fsync fail.
+The same library can make a disk slow, make its fsync fail, or make every call on it hang or fail.
 """
 
 import contextlib
@@ -34,6 +34,7 @@ QUICK = os.environ.get("SPARELINE_PROGRAM") or "spareline"
 SHIM = r"""
 #define _GNU_SOURCE
 #include <dirent.h>
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/fs.h>
@@ -89,8 +90,34 @@ static int keep(int fd) {
   if (d) closedir(d);
   return 0;
 }
-int fsync(int fd) { return keep(fd); }
-int fdatasync(int fd) { return keep(fd); }
+/* While `dead/DISK` exists, each call on that disk hangs, or fails with the number in that file. */
+static int is_dead(int fd, const char *name) {
+  const char *root = getenv("LAB_ROOT");
+  char path[1024], a[1200], disk[64], text[16] = ""; int before = errno;
+  if (!root) return 0;
+  sprintf(a, "%s/dead", root);
+  if (access(a, F_OK)) { errno = before; return 0; }
+  if (name && name[0] == '/' && sscanf(name, "/proc/self/fd/%d", &fd) != 1) snprintf(path, sizeof path, "%s", name);
+  else { sprintf(a, "/proc/self/fd/%d", fd); ssize_t n = readlink(a, path, sizeof path - 1); path[n < 0 ? 0 : n] = 0; }
+  sprintf(a, "%s/disks/", root);
+  if (!strncmp(path, a, strlen(a)) && sscanf(path + strlen(a), "%63[^/]", disk) == 1) {
+    sprintf(a, "%s/dead/%s", root, disk);
+    for (int f; (f = syscall(SYS_openat, AT_FDCWD, a, O_RDONLY | O_CLOEXEC)) >= 0; usleep(50000)) {
+      syscall(SYS_read, f, text, 15); close(f);
+      if (atoi(text)) { errno = atoi(text); return 1; }
+    }
+  }
+  errno = before; return 0;
+}
+#define GUARD(call, fd, name, failure) long guard_##call(long, long, long, long, long, long) asm(#call); \
+  long guard_##call(long a, long b, long c, long d, long e, long f) { \
+    static long (*real)(long, long, long, long, long, long); if (!real) real = dlsym(RTLD_NEXT, #call); \
+    return is_dead(fd, (const char *)name) ? failure : real(a, b, c, d, e, f); }
+GUARD(read, a, 0, -1) GUARD(pread64, a, 0, -1) GUARD(write, a, 0, -1) GUARD(pwrite64, a, 0, -1) GUARD(writev, a, 0, -1)
+GUARD(open64, -1, a, -1) GUARD(unlink, -1, a, -1) GUARD(rename, -1, a, -1) GUARD(mkdir, -1, a, -1)
+GUARD(opendir, -1, a, 0) GUARD(openat64, a, b, -1) GUARD(statx, a, b, -1)
+int fsync(int fd) { return is_dead(fd, 0) ? -1 : keep(fd); }
+int fdatasync(int fd) { return fsync(fd); }
 """
 
 
@@ -414,6 +441,7 @@ class Lab:
         self.note("healing")
         self.mend()
         self.wake()
+        self.revive_disks()
         for path in (self.dir / "control").iterdir():
             path.unlink()
         self.start(*self.coordinators, *[m for m in self.machines if m in self.kept_down])
@@ -426,6 +454,22 @@ class Lab:
     def bad_disk(self, name, ms=0, errno=0):
         (self.dir / "control" / name).write_text(f"{ms} {errno}")
         self.note("fault", do="failing-disk" if errno else "slow-disk", nodes=[name], ms=ms)
+
+    def dead_disk(self, name, errno=0):
+        """Every call on this disk hangs, or fails with `errno`, until `revive_disks`."""
+        (self.dir / "dead").mkdir(exist_ok=True)
+        (self.dir / "dead" / name).write_text(str(errno))
+        self.note("fault", do="failing-disk" if errno else "hung-disk", nodes=[name])
+
+    def revive_disks(self):
+        shutil.rmtree(self.dir / "dead", ignore_errors=True)
+
+    def small_disk(self, name, megabytes):
+        """A real file system of that size, in this private mount namespace."""
+        subprocess.run(
+            ["mount", "-t", "tmpfs", "-o", f"size={megabytes}m,mode=700", "tmpfs", self.disk(name)],
+            check=True,
+        )
 
     def synced(self, key):
         folder = self.dir / "synced" / key
@@ -673,7 +717,7 @@ def loss_of(batch):
 def on_step(commit):
     if not run.is_warmup_pass:
         note("applied", step=commit.log_step, weights=model.weight.flatten().tolist(),
-             stats={name: value.tolist() for name, value in commit.stats.items()})
+             stats=repr(commit.stats))
 torch.manual_seed(0)
 model = torch.nn.Linear(8, 1)
 torch.nn.init.zeros_(model.weight)
