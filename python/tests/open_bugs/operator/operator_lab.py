@@ -307,12 +307,12 @@ class Bucket:
     def steps(self, prefix=""):
         return sorted(
             int(it.split("step-")[1][:12])
-            for it in self.keys(prefix)
+            for it in self.names(prefix)
             if it.endswith("/manifest.json")
         )
 
     def copy(self, old, new):
-        for key in self.keys(old):
+        for key in self.names(old):
             self.s3.copy_object(Bucket="lab", Key=new + key[len(old) :], CopySource=f"lab/{key}")
 
 
