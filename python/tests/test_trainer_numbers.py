@@ -117,3 +117,21 @@ def test_a_sharded_checkpoint_of_an_optimizer_without_state(cluster, request):
     )
     cluster.finish()
     assert list(cluster.out.glob("lightning_logs/*/checkpoints/*step=6.ckpt/.metadata"))
+
+
+@pytest.mark.parametrize("accumulation", [1, 2])
+def test_many_synced_means_keep_their_weights(stub, tmp_path, accumulation: int):
+    class Logging(lightning_script.Classifier):
+        def training_step(self, batch, batch_idx):
+            values = {f"mean{it}": float(batch_idx) for it in range(40)}
+            options = {"on_step": True, "on_epoch": True, "sync_dist": True}
+            self.log_dict(values, batch_size=1 + 2 * batch_idx, **options)
+            for value in 1.0, 2.0:
+                self.log("twice", value, sync_dist=True)
+            return super().training_step(batch, batch_idx)
+
+    options = {"max_steps": 2 // accumulation, "accumulate_grad_batches": accumulation}
+    trainer = lightning_script.build(SparelineStrategy(), tmp_path, **options)
+    lightning_script.fit(trainer, Logging())
+    expected = {"mean0_step": 1, "mean0_epoch": 0.75, "twice": 2}
+    assert {it: float(trainer.callback_metrics[it]) for it in expected} == expected

@@ -73,6 +73,7 @@ class HeldLogs:
         self._entries: dict[str, list[synced.Entry]] = {}
         self._known: dict[str, _Call] = {}
         self._nth = 0
+        self._of_microbatch: set[str] = set()
         #: How many batches have their first micro-batch in this pass.
         self._batches = 1
         self._is_holding = True
@@ -97,6 +98,7 @@ class HeldLogs:
     def in_microbatch(self, place: Place) -> Iterator[None]:
         """Of an absent group's micro-batch, only the synced values count."""
         self._nth, own = place.nth, len(self._held)
+        self._of_microbatch.clear()
         yield
         if not place.is_own:
             del self._held[own:]
@@ -152,7 +154,11 @@ class HeldLogs:
 
     def _note_synced(self, call: _Call) -> None:
         entry = synced.Entry(call.value.detach(), call.weight, self._nth)
-        self._entries.setdefault(call.key, []).append(entry)
+        entries = self._entries.setdefault(call.key, [])
+        if call.key in self._of_microbatch and not call.options["on_epoch"]:
+            del entries[-1:]  # The step's value is the last one.
+        entries.append(entry)
+        self._of_microbatch.add(call.key)
         self._known.pop(call.key, None)
         self._known[call.key] = call._replace(value=entry.value, batch=None)
         if len(self._known) > _KNOWN_MAX:

@@ -8,6 +8,7 @@ it there. The table's size is a setting of the run, which a stopped run expects 
 
 import hashlib
 from collections.abc import Iterable, Mapping
+from statistics import fmean
 from typing import NamedTuple
 
 import torch
@@ -49,6 +50,8 @@ class Table:
         #: The cells of the latest pass, and what it has put into the table.
         self._cells: dict[_Key, int] = {}
         self._own = torch.zeros(2, self._size)
+        #: This group's latest mean weights. They stand for those that the table has no room for.
+        self._weights: dict[str, float] = {}
 
     def pack(self, entries: Mapping[str, list[Entry]]) -> Tensor:
         numbers: dict[_Key, list[Tensor]] = {}
@@ -58,7 +61,11 @@ class Table:
             if weighted := [(it.value.float(), it.weight) for it in own if it.weight is not None]:
                 numbers[name, "weighted"] = [value * weight for value, weight in weighted]
                 numbers[name, "weight"] = [torch.full_like(*it) for it in weighted]
+                self._weights[name] = fmean(weight for _, weight in weighted)
         if len(numbers) > self._size:
+            for name, weight in self._weights.items() if self._last != "all" else ():
+                if weight and (name, "weighted") in numbers:
+                    numbers[name, "all"] = [it / weight for it in numbers[name, "weighted"]]
             numbers = {key: it for key, it in numbers.items() if key[1] in ("last", "all")}
         if len(numbers) > self._size:
             raise refusal(
@@ -101,7 +108,8 @@ class Table:
             return None
         if (weighted := read("weighted")) and (weight := read("weight")):
             return Totals(*last, weighted[0], weight[0])
-        return Totals(*last, *every)
+        own = self._weights.get(name, 1)
+        return Totals(*last, every[0] * own, every[1] * own)
 
     def _cell(self, key: _Key) -> int:
         if key in self._cells:
