@@ -238,8 +238,7 @@ def _is_plain(value: object) -> bool:
 
 
 def _tensors_in(value: Any, known: set[int], depth: int) -> Iterator[Tensor]:
-    # A callback may refer to the trainer or the optimizer, whose tensors are not its own.
-    if id(value) in known or hasattr(type(value), "add_param_group") or _is_trainer(value):
+    if id(value) in known or is_machinery(value):
         return
     if isinstance(value, Tensor):
         yield value
@@ -252,5 +251,7 @@ def _tensors_in(value: Any, known: set[int], depth: int) -> Iterator[Tensor]:
             yield from _tensors_in(item, known, depth - 1)
 
 
-def _is_trainer(value: object) -> bool:
-    return any(base.__name__ == "Trainer" for base in type(value).__mro__)
+def is_machinery(value: object) -> bool:
+    """A callback may refer to the trainer or the optimizer, whose values are not its own."""
+    kind = type(value)
+    return hasattr(kind, "add_param_group") or any(it.__name__ == "Trainer" for it in kind.__mro__)

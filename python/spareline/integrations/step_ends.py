@@ -6,17 +6,29 @@ step has usually called them already, so the second call must not count the step
 
 import dis
 import inspect
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import Any, NamedTuple
+from functools import cache
+from operator import is_
+from types import SimpleNamespace
+from typing import Any
 
-from spareline.integrations.hooks import runs_at_commit, scripts_hooks
+import numpy as np
+import torch
+from torch import Tensor, nn
 
+from spareline.integrations.hooks import is_machinery, names_in, runs_at_commit, scripts_hooks
+from spareline.script import is_scripts_own
+from spareline.state.attributes import OF_EVERY_MODULE
 
-class _Seen(NamedTuple):
-    value: Any
-    #: `None` unless the value is a list.
-    length: int | None
+# Each step copies this many of the owners' containers, and this many items of each.
+_HOLDERS_MAX = 128
+_ITEMS_MAX = 1024
+_METRICS = {"callback_metrics", "logged_metrics", "progress_bar_metrics"}
+_MISSING = object()
+
+_is_scripts_own = cache(is_scripts_own)
 
 
 class StepEnds:
@@ -26,18 +38,16 @@ class StepEnds:
             it for it in owners if scripts_hooks([it], hook) and not runs_at_commit(it, hook)
         ]
         self._step = 0
-        self._changes: list[tuple[dict[str, Any], str, _Seen | None, _Seen]] = []
+        #: Each container, with its contents before and after the latest call.
+        self._changes: list[tuple[Any, Any, Any]] = []
 
     def begin(self, log_step: int) -> Callable[[], None]:
         """Call it before the usual call of the hooks, and its result afterwards."""
-        tables = [(vars(it), _look(vars(it))) for it in self.owners]
+        holders = [(it, _contents(it)) for it in _holders(self.owners)]
 
         def end() -> None:
-            self._step, self._changes = log_step, []
-            for table, before in tables:
-                for key, after in _look(table).items():
-                    if not _is_same(before.get(key), after):
-                        self._changes.append((table, key, before.get(key), after))
+            self._step = log_step
+            self._changes = [(it, before, _contents(it)) for it, before in holders]
 
         return end
 
@@ -47,28 +57,19 @@ class StepEnds:
     @contextmanager
     def repeating(self, log_step: int) -> Iterator[None]:
         """The owners' attributes are as before the first call, unless the records have set them."""
-        lists = []
-        for table, key, before, after in self._changes if self.has_seen(log_step) else ():
-            if not _is_same(_look(table).get(key), after):
-                continue
-            if before is None:
-                del table[key]
-            elif before.value is after.value:
-                lists.append((after.value, list(after.value)))
-                del after.value[before.length :]
-            else:
-                table[key] = before.value
+        for change in self._changes if self.has_seen(log_step) else ():
+            _set_back(*change)
         end = self.begin(log_step)
         try:
             yield
         finally:
-            for each, items in lists:
-                each[:] = items
             end()
 
 
-def reads_none(hook: Callable[..., Any], arguments: tuple[Any, ...]) -> bool:
-    """Whether the hook uses a parameter that would get one of the `None`s in these arguments."""
+def needs_pass(hook: Callable[..., Any], arguments: tuple[Any, ...]) -> bool:
+    """Whether the hook reads the step's metrics, or one of the `None`s in these arguments."""
+    if not _METRICS.isdisjoint(names_in(hook)):
+        return True
     given = inspect.signature(hook).bind(*arguments).arguments
     lacking = {k for k, v in given.items() if any(it is None for it in _as_tuple(v))}
     code = dis.get_instructions(inspect.unwrap(hook))
@@ -80,9 +81,70 @@ def _as_tuple(value: Any) -> tuple[Any, ...]:
     return value if isinstance(value, tuple) else (value,)
 
 
-def _look(table: dict[str, Any]) -> dict[str, _Seen]:
-    return {k: _Seen(v, len(v) if type(v) is list else None) for k, v in table.items()}
+def _holders(owners: list[Any]) -> list[Any]:
+    """The owners' attributes, and all in them that a hook may change in place, nearest first."""
+    found: list[Any] = [vars(it) for it in owners]
+    seen = {id(it.get(name)) for it in found for name in OF_EVERY_MODULE} | set(map(id, found))
+    for index, holder in enumerate(found):
+        if isinstance(holder, dict) and (len(holder) <= _HOLDERS_MAX or index < len(owners)):
+            for it in map(_as_holder, list(holder.values())):
+                if it is not None and id(it) not in seen and len(found) < _HOLDERS_MAX:
+                    seen.add(id(it))
+                    found.append(it)
+    return found
 
 
-def _is_same(one: _Seen | None, other: _Seen) -> bool:
-    return one is not None and one.value is other.value and one.length == other.length
+def _as_holder(value: Any) -> Any:
+    if isinstance(value, list | deque):
+        return value
+    if isinstance(value, dict | set):
+        return value if len(value) <= _ITEMS_MAX else None
+    if type(value) is np.ndarray:
+        return value if value.size <= _ITEMS_MAX and value.dtype.kind in "iuf" else None
+    if type(value) is Tensor:
+        is_plain = value.layout is torch.strided and not (value.requires_grad or value.is_meta)
+        return value if is_plain and value.numel() <= _ITEMS_MAX else None
+    if isinstance(value, nn.Module) or is_machinery(value):
+        return None
+    is_meter = type(value) is SimpleNamespace or _is_scripts_own(type(value).__module__)
+    return getattr(value, "__dict__", None) if is_meter else None
+
+
+def _contents(holder: Any) -> Any:
+    """Of a long list, only the length."""
+    if isinstance(holder, Tensor | np.ndarray):
+        return holder.detach().clone() if isinstance(holder, Tensor) else holder.copy()
+    if isinstance(holder, dict):
+        return dict(holder)
+    is_long = len(holder) > _ITEMS_MAX and not isinstance(holder, set)
+    return len(holder) if is_long else list(holder)
+
+
+def _set_back(holder: Any, before: Any, after: Any) -> None:
+    """What has changed again since the call stays."""
+    if isinstance(holder, dict):
+        for key in [*before, *(it for it in after if it not in before)]:
+            was, became = before.get(key, _MISSING), after.get(key, _MISSING)
+            if was is not became and holder.get(key, _MISSING) is became:
+                if was is _MISSING:
+                    del holder[key]
+                else:
+                    holder[key] = was
+    elif _is_same(before, after) or not _is_same(_contents(holder), after):
+        return
+    elif isinstance(holder, Tensor | np.ndarray):
+        holder[...] = before
+    elif isinstance(before, int):
+        while len(holder) > before:
+            holder.pop()
+    else:
+        holder.clear()
+        (holder.update if isinstance(holder, set) else holder.extend)(before)
+
+
+def _is_same(one: Any, other: Any) -> bool:
+    if isinstance(one, list) and isinstance(other, list):
+        return len(one) == len(other) and all(map(is_, one, other))
+    if isinstance(one, Tensor | np.ndarray):
+        return repr(one.tolist()) == repr(other.tolist())
+    return bool(one == other)

@@ -18,6 +18,8 @@ from spareline.integrations.encoding import decode, encode, fingerprint
 from spareline.integrations.hooks import names_in
 from spareline.integrations.start import Start
 
+_RANKS = {"is_world_process_zero", "is_local_process_zero"}
+
 
 class _Place(NamedTuple):
     value: Any
@@ -32,14 +34,18 @@ class EarlyHooks:
 
     @contextmanager
     def noting(self) -> Iterator[None]:
-        """The note is empty if the hooks set a value that cannot be saved."""
+        """The note is empty if the hooks set a value that cannot be saved.
+
+        It also is if they ask for the rank and raise a flag, which may say that a log is open.
+        """
         before = {name: _mark(it.value) for name, it in self._places().items()}
         yield
         now = {k: it.value for k, it in self._places().items() if it.value is not MISSING}
         changes = {name: it for name, it in now.items() if _mark(it) != before.get(name)}
         content = b""
-        with suppress(BadInputError):
-            content = encode(changes, {})
+        if _RANKS.isdisjoint(self._names) or not any(it is True for it in changes.values()):
+            with suppress(BadInputError):
+                content = encode(changes, {})
         self._start.write(self._note, content)
 
     def follow(self) -> bool:
@@ -53,13 +59,7 @@ class EarlyHooks:
             return False
         for name, value in changes.items():
             own, assign = places[name]
-            if isinstance(own, list) and isinstance(value, list):
-                own[:] = value
-            elif isinstance(own, dict) and isinstance(value, dict):
-                own.clear()
-                own.update(value)
-            else:
-                assign(value)
+            assign(_filled(own, value))
         return True
 
     def _places(self) -> dict[str, _Place]:
@@ -93,6 +93,20 @@ class EarlyHooks:
                             partial(table.__setitem__, key),
                         )
         return places
+
+
+def _filled(own: Any, value: Any) -> Any:
+    """This process's containers stay, since a note has only plain ones, and no `defaultdict`."""
+    if isinstance(own, list) and isinstance(value, list):
+        own[:] = [*map(_filled, own, value), *value[len(own) :]]
+    elif isinstance(own, dict) and isinstance(value, dict):
+        make = getattr(own, "default_factory", None) or (lambda: None)
+        items = {k: _filled(own[k] if k in own else make(), it) for k, it in value.items()}
+        own.clear()
+        own.update(items)
+    else:
+        return value
+    return own
 
 
 def _mark(value: object) -> object:

@@ -55,7 +55,7 @@ from spareline.integrations.lightning.support import check_prepared
 from spareline.integrations.lightning.validation import SharedValidation
 from spareline.integrations.records import Records
 from spareline.integrations.start import Start
-from spareline.integrations.step_ends import StepEnds, reads_none
+from spareline.integrations.step_ends import StepEnds, needs_pass
 from spareline.state.extras import Counters
 from spareline.state.model import exclude_from_state
 
@@ -300,7 +300,7 @@ class Loop:
             for owner in self._step_ends.owners:
                 arguments = last if owner is module else (self._trainer, module, *last)
                 # A hook that fails would leave the other ranks in a collective.
-                if has_seen or not (is_sharded and reads_none(owner.on_train_batch_end, arguments)):
+                if has_seen or not (is_sharded and needs_pass(owner.on_train_batch_end, arguments)):
                     with self._checks.forgiving():
                         owner.on_train_batch_end(*arguments)
 

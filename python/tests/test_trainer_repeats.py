@@ -1,0 +1,93 @@
+"""A callback goes on working in the process that becomes the main one."""
+
+from collections import defaultdict, deque
+from unittest.mock import MagicMock
+
+import numpy as np
+import pytest
+import torch
+import transformers
+
+import huggingface_script
+from spareline.integrations import huggingface
+from spareline.integrations.lightning.loop import Loop
+from spareline.integrations.step_ends import StepEnds
+from test_trainer_hooks import Hooks, train  # noqa: F401
+from test_trainer_records import stub  # noqa: F401
+from trainer_faults import stopping_after
+
+# ruff: noqa: F811
+pytestmark = pytest.mark.filterwarnings("ignore:::lightning", "ignore:Detected call of")
+
+
+def test_a_repeated_step_counts_once_in_what_is_changed_in_place(stub, train):
+    class Meter:
+        count = 0
+
+    class Counting(Hooks):
+        def __init__(self):
+            self.sums = {"plain": 0, "tensor": torch.zeros(()), "array": np.zeros(())}
+            self.steps, self.window, self.meter = deque(), [], Meter()
+
+        def on_step_end(self, *_, **__):
+            for key in self.sums:
+                self.sums[key] += 1
+            self.meter.count += 1
+            self.steps.append(1)
+            self.window.append(1)
+            counts = {*map(int, self.sums.values()), self.meter.count, len(self.steps)}
+            seen.append((counts, len(self.window)))
+            if len(self.window) == 3:
+                self.window.clear()
+
+        on_train_batch_end = on_step_end
+
+    seen, stub.not_main_in = [], {2, 6}
+    train(Counting)
+    assert (len(seen), seen[-1]) == (14, ({12}, 3))
+
+
+def test_a_sharded_group_without_the_pass_repeats_no_hook_that_reads_metrics():
+    class Printing:
+        def on_train_batch_end(self, trainer, *_):
+            print(trainer.callback_metrics["loss"])
+
+    class Saving:
+        def on_train_batch_end(self, trainer, *_):
+            trainer.save_checkpoint("path")
+
+    loop = MagicMock(_step_ends=StepEnds([Printing(), Saving()], "on_train_batch_end"))
+    loop._trainer.strategy.reduce_boolean_decision, loop._trainer.callback_metrics = bool, {}
+    loop.run.adapter.is_sharded = True
+    Loop._end_batch_again(loop)
+    loop._trainer.save_checkpoint.assert_called_once()
+
+
+class Opening(transformers.TrainerCallback):
+    is_open = False
+
+    def on_log(self, args, state, control, logs, **_):
+        if state.is_world_process_zero and not self.is_open:
+            self.is_open = True
+            print("the log is opened")
+
+
+class Collecting(transformers.TrainerCallback):
+    def __init__(self):
+        self.curves = defaultdict(lambda: defaultdict(list))
+
+    def on_log(self, args, state, control, logs, **_):
+        for key in logs:
+            self.curves["steps"][key].append(state.global_step)
+
+
+@pytest.mark.parametrize("kind", [Opening, Collecting])
+def test_on_log_works_after_anothers_first_evaluation(stub, monkeypatch, tmp_path, capsys, kind):
+    options = {"max_steps": 4, "eval_on_start": True, "logging_steps": 1}
+    with stopping_after(monkeypatch, stub, 2):
+        huggingface_script.build(huggingface, tmp_path, [kind()], **options).train()
+    huggingface_script.build(huggingface, tmp_path, [callback := kind()], **options).train()
+    if kind is Opening:
+        assert capsys.readouterr().out.count("the log is opened") == 2
+    else:
+        assert callback.curves["steps"]["loss"] == [3, 4]
