@@ -9,8 +9,11 @@ import torch
 import transformers
 
 import huggingface_script
+from spareline import BadInputError
 from spareline.integrations import huggingface
 from spareline.integrations.lightning.loop import Loop
+from spareline.integrations.lightning.start_hooks import from_rank_zero
+from spareline.integrations.start import Start
 from spareline.integrations.step_ends import StepEnds
 from test_trainer_hooks import Hooks, train  # noqa: F401
 from test_trainer_records import stub  # noqa: F401
@@ -91,3 +94,15 @@ def test_on_log_works_after_anothers_first_evaluation(stub, monkeypatch, tmp_pat
         assert capsys.readouterr().out.count("the log is opened") == 2
     else:
         assert callback.curves["steps"]["loss"] == [3, 4]
+
+
+def test_a_broadcast_takes_any_object_that_all_processes_have(stub, monkeypatch, tmp_path):
+    def broadcast(value: object) -> object:
+        (start := Start()).elect(str(tmp_path))
+        return from_rank_zero(start, "setup", value, torch.device("cpu"))
+
+    assert broadcast([tmp_path]) == [tmp_path]
+    monkeypatch.setenv("SPARELINE_SLOT", "spare")
+    assert broadcast([tmp_path]) == [tmp_path]
+    with pytest.raises(BadInputError, match="cannot be passed on"):
+        broadcast(None)

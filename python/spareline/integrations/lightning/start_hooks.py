@@ -1,5 +1,7 @@
 """Gives other processes what the start hooks have done only on rank zero."""
 
+import hashlib
+import pickle
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -12,6 +14,7 @@ from safetensors.torch import load, save
 from torch import Tensor, nn
 
 from spareline import Run
+from spareline._native import BadInputError
 from spareline.heuristics import Check
 from spareline.integrations.encoding import decode, encode
 from spareline.integrations.files import replace
@@ -90,7 +93,10 @@ def from_rank_zero(start: Start, caller: str, value: Any, device: torch.device) 
         return value
     if start.is_main and start.read(note) is None:
         named = {"path": str(value)} if isinstance(value, Path) else {"broadcast": value}
-        start.write(note, encode(named, {}))
+        try:
+            start.write(note, encode(named, {}))
+        except BadInputError:
+            start.write(note, encode({"digest": _digest(value)}, {}))
         return value
     if (content := start.await_note(note)) is None:
         Check.SAME_ON_ALL_HOSTS.refuse(
@@ -99,7 +105,17 @@ def from_rank_zero(start: Start, caller: str, value: Any, device: torch.device) 
         )
         return value
     found = decode(content, device)[1]
-    return Path(found["path"]) if "path" in found else found["broadcast"]
+    if "digest" in found and found["digest"] != _digest(value):
+        Check.SAME_ON_ALL_HOSTS.refuse(
+            "strategy.broadcast() got an object on rank zero that cannot be passed on",
+            "broadcast tensors, numbers and strings, in lists, tuples and dicts",
+        )
+    return Path(found["path"]) if "path" in found else found.get("broadcast", value)
+
+
+def _digest(value: object) -> str:
+    """Shows that two processes have the same object. Nothing is ever unpickled."""
+    return hashlib.sha256(pickle.dumps(value)).hexdigest()
 
 
 def share_statistics(trainer: Any, start: Start) -> None:
