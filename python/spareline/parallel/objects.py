@@ -15,11 +15,12 @@ from torch import Tensor
 from spareline import torch_compat
 from spareline.parallel.process_group import ProxyGroup
 from spareline.parallel.replica_group import ReplicaGroup
+from spareline.parallel.setup_record import OBJECT_HEADER_BYTES
 
 # The MAC and the object's length come first, because the check of collectives inflates the size
 # that PyTorch exchanges.
-_MAC_BYTES, _LENGTH_BYTES = 32, 8
-_HEADER_BYTES = _MAC_BYTES + _LENGTH_BYTES
+_MAC_BYTES = 32
+_LENGTH_BYTES = OBJECT_HEADER_BYTES - _MAC_BYTES
 
 
 def authenticate(ranks: ReplicaGroup) -> None:
@@ -30,7 +31,7 @@ def authenticate(ranks: ReplicaGroup) -> None:
         if not _is_among_ranks(group):
             return plain(obj, device, group, *more)
         data, size = plain(obj, "cpu", group, *more)
-        size = (size + _HEADER_BYTES).to(device)
+        size = (size + OBJECT_HEADER_BYTES).to(device)
         ranks.router.bind(size.device)  # The ranks may meet for the first time.
         header = bytearray(mac_of(data) + len(data).to_bytes(_LENGTH_BYTES, "little"))
         return torch.cat([torch.frombuffer(header, dtype=torch.uint8), data]).to(device), size
@@ -39,9 +40,9 @@ def authenticate(ranks: ReplicaGroup) -> None:
         if not _is_among_ranks(group):
             return plain(tensor, size, group, *more)
         received = tensor[: int(size)].cpu()
-        header = received[:_HEADER_BYTES].numpy().tobytes()
+        header = received[:OBJECT_HEADER_BYTES].numpy().tobytes()
         length = min(int.from_bytes(header[_MAC_BYTES:], "little"), len(received))
-        data = received[_HEADER_BYTES:][:length]
+        data = received[OBJECT_HEADER_BYTES:][:length]
         if not hmac.compare_digest(header[:_MAC_BYTES], mac_of(data)):
             ranks.router.check()  # An aborted collective leaves garbage.
             raise dist.DistNetworkError("an object has arrived that no rank of this group has sent")

@@ -26,6 +26,8 @@ from spareline.parallel.process_group import Call, tensors_in
 from spareline.tcp_store import HostValues
 from spareline.tensors import Memory, memory, overwrite
 
+#: What `objects` puts before each object.
+OBJECT_HEADER_BYTES = 40
 #: A rank that receives more than this during set-up keeps no record. Three processes hold each.
 RECORD_BYTES_MAX = 128 << 20
 _CHUNK_BYTES = 4 << 20  # A TCPStore refuses values of more than 8 MiB.
@@ -128,16 +130,23 @@ class Signer:
 
 def _without_padding(data: Memory) -> Memory:
     """To gather or scatter objects, PyTorch pads their files with arbitrary bytes."""
+    for first in OBJECT_HEADER_BYTES, 0:
+        if length := _length_of_file(data[first:]):
+            return data[: first + length]
+    return data
+
+
+def _length_of_file(data: Memory) -> int | None:
     start = data[:4].tobytes()
     if start.startswith(_PICKLE_START):
         stream = io.BytesIO(data.data)
         with suppress(ValueError):
             for _ in pickletools.genops(stream):  # This only parses, up to the pickle's end.
                 pass
-            return data[: stream.tell()]
+            return stream.tell()
     if start == _ZIP_START and (end := data.tobytes().find(_ZIP_END)) > 0:
-        return data[: end + _ZIP_END_BYTES]
-    return data
+        return end + _ZIP_END_BYTES
+    return None
 
 
 def _describe(argument: object) -> object:
