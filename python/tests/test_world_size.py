@@ -67,6 +67,21 @@ def test_a_read_that_decides_only_whether_to_shard_is_allowed(build, source: str
     build(source)
 
 
+@pytest.mark.parametrize(
+    "choice",
+    [
+        "size = {} if is_ported else {}",
+        "if is_ported: size = {}\nelse: size = {}",
+        "try: size = {}\nexcept NameError: size = {}",
+    ],
+)
+def test_a_script_may_keep_the_world_size_for_another_launcher(build, choice: str):
+    source = f"{choice}\nrate = 0.1 * size\nprint(spareline.data_parallel_size())"
+    build(source.format("spareline.data_parallel_size()", SIZE))
+    with pytest.raises(BadInputError, match="reads the world size"):
+        build(source.format(1, SIZE))
+
+
 def test_a_ported_script_may_divide_a_collectives_result(build):
     mean = f"dist.all_reduce(loss); loss /= {SIZE}"
     build(f"rate = 0.1 * spareline.data_parallel_size()\ndef mean(loss): {mean}\n{mean}")
@@ -78,6 +93,9 @@ def test_a_ported_script_may_divide_a_collectives_result(build):
         (f"SGD(weights, lr=0.1 * {SIZE})", True),
         (f"size = {SIZE}\nargs.batch_size //= size", True),
         (f"mesh = init_device_mesh('cpu', ({SIZE} // 2, 2))", False),
+        (f"batch_size = 4 * {SIZE}", False),
+        (f"global_batch_size = 4 * {SIZE}", True),
+        (f"batch_size = 512 // (4 * {SIZE})", True),
         (f"lr = 0.1 * {SIZE} * shape.groups", False),
     ],
 )

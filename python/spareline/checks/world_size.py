@@ -11,7 +11,7 @@ collective, and a sharded one needs it for its layout.
 import ast
 import re
 from collections.abc import Iterator
-from itertools import islice
+from itertools import islice, pairwise
 
 import torch.distributed as dist
 
@@ -25,6 +25,7 @@ _WORDS = (*_OF_LIBRARIES, "data_parallel_size")
 _LOGS = ("print", "debug", "info", "warning")
 _COLLECTIVE = re.compile("reduce|gather|scatter")
 _HYPERPARAMETER = re.compile(r"(^|[._])(lr|learning_rate|batch_size|accum\w*|steps|iters)$", re.I)
+_OWN_BATCH = re.compile(r"(^|\.|local_)batch_size$", re.I)
 
 
 def check_world_size() -> None:
@@ -84,8 +85,8 @@ class _Source:
                         yield node
 
     def is_harmless(self, read: ast.AST, seen: frozenset[str] = frozenset()) -> bool:
-        """Whether it is only logged, or only decides whether the script shards its model."""
-        if any(map(self._shards, self._tests_around(read))):
+        """Whether it is only logged, only decides whether to shard, or is for another launcher."""
+        if any(map(self._shards, self._tests_around(read))) or self._is_fallback(read):
             return True
         for node in (read, *self._around(read)):
             if _called(node) in _LOGS or (self._is_test(node) and self._shards(node)):
@@ -105,6 +106,8 @@ class _Source:
     def arithmetic_on(self, node: ast.AST, *, may_be_named: bool = True) -> list[ast.AST]:
         match parent := self.parents[node]:
             case ast.Call() if _called(parent) in ("int", "float", "max", "sqrt"):
+                return self.arithmetic_on(parent, may_be_named=may_be_named)
+            case ast.IfExp() if node is not parent.test:
                 return self.arithmetic_on(parent, may_be_named=may_be_named)
             case ast.Assign([target]) if may_be_named:
                 uses = (it for it in self._loads() if ast.unparse(it) == ast.unparse(target))
@@ -132,8 +135,30 @@ class _Source:
                 case _:
                     continue
             allows_for_groups = re.search("group|data_parallel_size", ast.unparse(outer), re.I)
-            return bool(_HYPERPARAMETER.search(name)) and not allows_for_groups
+            is_multiple = isinstance(getattr(node, "op", None), ast.Mult) and not any(
+                isinstance(it, ast.Div | ast.FloorDiv) for it in ast.walk(outer)
+            )
+            # A group's own batch may have a part for each rank, as a pipeline's has.
+            is_own_batch = is_multiple and _OWN_BATCH.search(name)
+            return bool(_HYPERPARAMETER.search(name)) and not (allows_for_groups or is_own_batch)
         return False
+
+    def _is_fallback(self, read: ast.AST) -> bool:
+        """Whether the other branch has `data_parallel_size()` in its place."""
+        around = [read, *self._around(read)]
+        for inner, outer in pairwise(around):
+            if isinstance(outer, ast.If | ast.IfExp | ast.Try) and not self._is_test(inner):
+                branches = (it if type(it) is list else [it] for _, it in ast.iter_fields(outer))
+                others = (it for branch in branches if inner not in branch for it in branch)
+                nodes = (it for each in others if not self._is_test(each) for it in ast.walk(each))
+                calls = (it for it in nodes if _called(it) == "data_parallel_size")
+                if any(self._targets(it) & self._targets(read) for it in calls):
+                    return True
+        return False
+
+    def _targets(self, node: ast.AST) -> set[str]:
+        assignments = (it for it in self._around(node) if isinstance(it, ast.Assign))
+        return {ast.unparse(target) for it in assignments for target in it.targets}
 
     def _may_run(self, call: ast.AST) -> bool:
         """Without a process group it raises, so only code that expects this can get past it."""
