@@ -1,6 +1,8 @@
 """Every token, statistic and tied weight counts once in each layout."""
 
 import json
+from contextlib import nullcontext
+from unittest.mock import Mock
 
 import pytest
 import torch
@@ -9,8 +11,9 @@ from torch import nn
 import counting_script
 from cluster import Cluster
 from spareline import BadInputError
+from spareline.parallel.process_group import Flow
 from spareline.parallel.tokens import token_places
-from spareline.parallel.topology import Topology
+from spareline.parallel.topology import Topology, Traffic
 from spareline.training import totals
 from test_parallel import described
 
@@ -65,6 +68,17 @@ def test_only_ranks_that_split_the_tokens_are_added_up(ranks: list, are_added: b
 def test_ranks_that_may_split_the_tokens_must_be_declared(ranks: list):
     with pytest.raises(BadInputError, match="context_parallel="):
         token_places(ranks)
+
+
+@pytest.mark.parametrize("count", [torch.tensor(8), torch.ones(2), torch.ones(99).long(), None])
+def test_numbers_that_the_ranks_may_have_added_up_are_not_added_again(count):
+    (model := nn.Linear(1, 2))(torch.ones(1)).sum().backward()
+    call = Mock(flow=Flow.REDUCE, method="allreduce", subgroup=Mock(ranks=(0, 1)))
+    call.inputs.return_value = [model.bias.grad if count is None else count]
+    (traffic := Traffic(model)).observe(call)
+    ranks = [rank(loss, reducers=traffic.describe().get("reducers")) for loss in (1, 2)]
+    with nullcontext() if count is None else pytest.raises(BadInputError, match="reduce numbers"):
+        assert token_places(ranks) == [[0, 0, 0], [0, 0, 1]]
 
 
 def test_ranks_with_the_same_tokens_must_agree_on_an_evaluation():

@@ -13,7 +13,8 @@ from typing import Any
 from spareline.heuristics import Check
 
 SAY_WHICH = (
-    'if they split the tokens, pass Run(context_parallel=mesh["cp"]); if they have the same ones, '
+    'if they split the tokens, pass Run(context_parallel=mesh["cp"]) and do not reduce those '
+    "numbers yourself; if they have the same ones, "
 )
 #: By this share, kernels that are not deterministic may change a loss.
 _NOISE = 1e-4
@@ -30,6 +31,8 @@ def token_places(ranks: Sequence[Any]) -> list[list[int]]:
         if len({ranks[it]["loss"] for it in copies} - {None}) < 2:
             _refuse_if_counted(copies, ranks, "hold the same parameters, and exchange floats")
             continue
+        if any(copies[1] in it for it in ranks[copies[0]]["reducers"]):
+            _refuse_if_counted(copies, ranks, "reduce numbers among themselves")
         for index, rank in enumerate(copies):
             places[rank][-1] = index
     for alike in _sets(places):

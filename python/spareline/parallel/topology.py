@@ -22,6 +22,7 @@ from spareline.heuristics import Check
 from spareline.layout import Part, Region, layout_of, local, region_of, whole_shape
 from spareline.parallel.process_group import STATISTICS_MAX, Call, Flow, ProxyGroup
 from spareline.state import digest
+from spareline.tensors import storage_of
 from spareline.torch_compat import FsdpGroup, fsdp_groups, fsdp_modules, fsdp_phases
 
 #: The data-parallel dimensions of the script's mesh, their process group, or `(rank, size)`.
@@ -97,6 +98,8 @@ class Traffic:
         self._of_backward: set[str] = set()
         self._sends: set[tuple[int, tuple[int, ...]]] = set()
         self._collectives: set[tuple[tuple[int, ...], int]] = set()
+        #: The sets of ranks that have reduced something like a statistic.
+        self._reducers: set[tuple[int, ...]] = set()
 
     def observe(self, call: Call) -> None:
         floats, ranks = [t for t in call.inputs() if t.is_floating_point()], call.subgroup.ranks
@@ -105,6 +108,8 @@ class Traffic:
         elif floats:
             sizes = [each.numel() for each in floats]
             self._collectives |= {(ranks, size) for size in (*sizes, sum(sizes))}
+        if call.flow is Flow.REDUCE and any(map(self._may_be_statistic, call.inputs())):
+            self._reducers.add(ranks)
         is_all_to_all = "alltoall" in call.method.replace("_", "")
         if any(is_all_to_all or each.numel() > STATISTICS_MAX for each in floats):
             self._senders.add(call.subgroup.name)
@@ -117,9 +122,19 @@ class Traffic:
             elif caller == "module":
                 self._of_modules.add(call.subgroup.name)
 
+    def _may_be_statistic(self, tensor: torch.Tensor) -> bool:
+        if tensor.is_floating_point() and tensor.numel() > STATISTICS_MAX:
+            return False
+        gradients = (it.grad for it in self._model.parameters() if it.grad is not None)
+        return not any(storage_of(it) is storage_of(tensor) for it in gradients)
+
     def describe(self) -> Any:
         """Each send's peer and shape, and each collective's ranks and numbers of floats."""
-        return {"sends": list(self._sends), "collectives": list(self._collectives)}
+        return {
+            "sends": list(self._sends),
+            "collectives": list(self._collectives),
+            "reducers": list(self._reducers),
+        }
 
     def check_own_batches(self) -> None:
         """Ranks that exchange activations may share their batch, although FSDP2 shards over them.
@@ -210,7 +225,7 @@ class Topology:
             "sketches": {name: _sketch(gradient) for name, gradient in with_gradient.items()},
             "data": data,
             "seed": seed,
-            **(traffic or {"sends": [], "collectives": []}),
+            **(traffic or {"sends": [], "collectives": [], "reducers": []}),
         }
 
     @classmethod
