@@ -3,8 +3,12 @@
 import json
 
 import pytest
+import torch
+from torch.optim.lr_scheduler import LambdaLR, OneCycleLR
 
 from cluster import Cluster
+from spareline import Run, Stream
+from trainer_faults import use_stub
 
 SCRIPT = """
 import json, os, signal, sys, time, torch, spareline
@@ -15,6 +19,7 @@ torch.manual_seed(0)
 model, sums = torch.nn.Embedding(80, 1), {"seen": torch.zeros(80, dtype=torch.long)}
 
 def count(commit):
+    assert commit.groups == commit.stats["batches"]
     sums["seen"] += commit.stats["seen"]
 
 run = spareline.Run(model, torch.optim.SGD(model.parameters()), state={"sums": sums}, on_step=count)
@@ -25,12 +30,17 @@ def train_step(samples):
         (out / "killed").touch()
         os.kill(os.getpid(), signal.SIGKILL)
     model(samples).sum().backward()
-    run.step(stats={"seen": torch.bincount(samples, minlength=80)})
+    run.step(stats={"seen": torch.bincount(samples, minlength=80), "batches": torch.tensor(1)})
 
-if source == "stream":
-    data = spareline.Stream(lambda shard: torch.arange(80).split(2)[shard.index :: shard.count])
-else:
+def build(shard):
+    yield from torch.arange(80).split(2)[shard.index :: shard.count]
+    if source == "uneven" and (shard.index, shard.epoch) == (0, 1):
+        yield torch.arange(0)
+
+if source == "loader":
     data = torch.utils.data.DataLoader(range(80), 2, shuffle=True)
+else:
+    data = spareline.Stream(build)
 run.train(train_step, data, epochs=2)
 if run.is_main:
     (out / "seen").write_text(json.dumps(sums["seen"].tolist()))
@@ -38,7 +48,8 @@ if run.is_main:
 
 
 @pytest.mark.parametrize(
-    ("source", "groups", "lost_in"), [("loader", 2, 15), ("stream", 2, 25), ("stream", 4, 20)]
+    ("source", "groups", "lost_in"),
+    [("loader", 2, 15), ("stream", 2, 25), ("stream", 4, 20), ("uneven", 2, 37)],
 )
 def test_a_kill_leaves_no_sample_untrained(
     cluster: Cluster, source: str, groups: int, lost_in: int
@@ -48,6 +59,22 @@ def test_a_kill_leaves_no_sample_untrained(
     cluster.launch(flags, script, cluster.out, source, str(lost_in))
     cluster.finish()
     assert (cluster.out / "killed").exists()
-    assert source == "stream" or max(cluster.commits()) == 40
+    assert source != "loader" or max(cluster.commits()) == 40
     assert json.loads((cluster.out / "seen").read_text()) == [2] * 80
     cluster.command("audit", cluster.dir)
+
+
+@pytest.mark.parametrize("is_cycle", [False, True])
+def test_further_steps_of_a_stream_stay_at_the_schedules_end(monkeypatch, tmp_path, is_cycle: bool):
+    use_stub(monkeypatch, tmp_path)
+    model, rates = torch.nn.Linear(1, 1), []
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    if is_cycle:
+        scheduler = OneCycleLR(optimizer, 0.1, total_steps=5)
+    else:
+        scheduler = LambdaLR(optimizer, lambda step: 1 - step / 5)
+    run = Run(model, optimizer, state={"scheduler": scheduler})
+    for batch in run.batches(Stream(lambda it: torch.ones(8, 1) + it.index), steps=8, epochs=1):
+        model(batch).backward()
+        rates += [optimizer.param_groups[0]["lr"]] if run.step() else []
+    assert rates[4:] == [abs(rates[4])] * 4

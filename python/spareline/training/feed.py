@@ -120,7 +120,9 @@ class Feed:
         are_steps_epochs = steps is not None and (
             epochs is not None or hasattr(data, COUNTS_EPOCHS)
         )
-        source.ends_with_epochs = are_steps_epochs or bool(self.stream and self.stream.is_finite)
+        ends_with_stream = self.stream is not None and self.stream.is_finite
+        source.ends_with_epochs = are_steps_epochs or ends_with_stream
+        trainer.schedulers.may_overrun = ends_with_stream
 
     def take_slot(self, slot: Task.Prepare) -> None:
         """Refuses a script whose batches do not suit the run."""

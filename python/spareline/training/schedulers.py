@@ -7,8 +7,15 @@ from contextlib import contextmanager, suppress
 from itertools import pairwise
 from typing import Any
 
+from torch import Tensor
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler, ReduceLROnPlateau, SequentialLR
+from torch.optim.lr_scheduler import (
+    ChainedScheduler,
+    LRScheduler,
+    OneCycleLR,
+    ReduceLROnPlateau,
+    SequentialLR,
+)
 
 from spareline import torch_compat, tree
 from spareline.errors import refusal
@@ -83,6 +90,8 @@ class Schedulers:
         #: Steps each, given the number of updates.
         self.steps = {name: _step_function(name, each) for name, each in self.stepped.items()}
         self._state, self._optimizers = state, optimizers
+        #: Whether faults may give the run more steps than the script has planned for.
+        self.may_overrun = False
 
     @property
     def are_torchs_own(self) -> bool:
@@ -90,8 +99,16 @@ class Schedulers:
 
     def step(self, step: int) -> None:
         for name, function in self.steps.items():
+            if self.may_overrun and _is_at_its_limit(self.stepped[name]):
+                continue
             with self._stepping_no_other(name):
                 function(step)
+        if self.may_overrun and self.steps:  # A linear decay goes on through zero.
+            for group in (it for each in self._optimizers for it in each.param_groups):
+                if isinstance(rate := group.get("lr"), Tensor):
+                    rate.clamp_(min=0)
+                elif rate is not None and rate < 0:
+                    group["lr"] = 0.0
 
     @contextmanager
     def _stepping_no_other(self, name: str) -> Iterator[None]:
@@ -172,6 +189,12 @@ class Schedulers:
                 own = {k: t for k, t in tensors if storage_address(t) not in foreign}
                 states[name] += str(digest.of_tensors(own))
         return states
+
+
+def _is_at_its_limit(scheduler: object) -> bool:
+    """Whether it would raise in its next step."""
+    cycles = (it for it in (scheduler, *members_of(scheduler)) if isinstance(it, OneCycleLR))
+    return any(it.last_epoch >= it.total_steps for it in cycles)
 
 
 def _content(scheduler: Any) -> Content:

@@ -179,11 +179,12 @@ impl<'a> Log<'a> {
         })
     }
 
-    /// Whether the step has fewer batches than groups, and none of this one. A stream's last step may.
-    pub fn may_be_idle(&self, step: Step, group: Group) -> bool {
+    /// Whether no part of the step's sum goes by this group's name, as at a stream's end. Made-up
+    /// batches take the first names that are free.
+    pub fn has_no_part(&self, step: Step, group: Group) -> bool {
         let made_up = self.made_up.get(&step).map_or(0, |it| it.len());
-        let is_short = |of: &[Group]| of.len() + made_up < self.commits[&step].groups.len();
-        self.batches_of.get(&step).is_some_and(|of| is_short(of) && !of.contains(&group))
+        let is_left = |of: &[Group]| (0..group).filter(|it| !of.contains(it)).count() >= made_up;
+        self.batches_of.get(&step).is_some_and(|of| is_left(of) && !of.contains(&group))
     }
 
     /// Gives each group of the steps 1, 2, ... the next of its batches that was not skipped.

@@ -88,7 +88,7 @@ pub fn contributions(&Evidence { run, record, log, .. }: &Evidence) -> Check {
                 // A replacement applies the steps of a slot for which another host still
                 // contributes.
                 let rivals = claims.get(&(slot, step.saturating_sub(1))).map_or(0, Vec::len) > 1;
-                let is_owed = listed && !log.may_be_idle(step, slot.group);
+                let is_owed = listed && !log.has_no_part(step, slot.group);
                 check.require(!is_owed || replay.is_some() || rivals || run.partial, || {
                     format!("step {step} lists {slot}, but {name}, its only host, added nothing")
                 });

@@ -43,9 +43,11 @@ impl RunState {
         self.with_made_up(self.spec.group_ids().collect())
     }
 
-    /// Whether some group has yet to get as far as this part, for which a stream has no batch.
+    /// Whether some group has yet to get as far as this part, for which a stream has no batch. None has
+    /// to get further than the shortest shard.
     pub fn is_behind_end_of_stream(&self, part: GroupId) -> bool {
-        let is_behind = |it| self.used_batches_of(it) < self.used_before(part);
+        let end = self.used_before(part).min(self.catch_up.stream_length.unwrap_or(u64::MAX));
+        let is_behind = |it| self.used_batches_of(it) < end;
         self.catches_up() && self.reads_a_stream() && self.spec.group_ids().any(is_behind)
     }
 
