@@ -643,8 +643,24 @@ def test_a_seek_does_not_shorten_later_epochs():
 
 
 def test_a_count_of_epochs_in_persistent_workers_is_refused():
+    loader = DataLoader(Drawn(), num_workers=1, persistent_workers=True)
     with pytest.raises(BadInputError, match=r"(?s)would repeat the first.*set_epoch"):
-        Host(DataLoader(Drawn(), num_workers=1, persistent_workers=True), groups=1)
+        Host(Stream(loader, epochs=2), groups=1)
+    with closing(Host(loader, groups=1)) as host:  # Its first epoch might never end.
+        host.train(12)
+        with pytest.raises(BadInputError, match="would repeat the first"):
+            host.load(0, 12)
+
+
+def test_persistent_workers_may_seed_a_dataset_for_each_epoch():
+    def seed(_: int) -> None:
+        worker = torch.utils.data.get_worker_info()
+        worker.dataset.epoch = worker.seed
+
+    loader = DataLoader(Drawn(), None, num_workers=1, persistent_workers=True, worker_init_fn=seed)
+    with closing(Host(Stream(loader, epochs=2), groups=1)) as host:
+        batches = host.train(24)
+    assert batches[:12] != batches[12:]
 
 
 def test_shards_agree_on_a_shuffle_that_they_reach_at_different_times():
@@ -662,15 +678,18 @@ def test_shards_agree_on_a_shuffle_that_they_reach_at_different_times():
     assert Host(Stream(build), 2, first).load(1, 44) == batches[44][1]
 
 
-def test_an_epoch_that_an_earlier_version_began_keeps_its_random_numbers(monkeypatch):
+@pytest.mark.parametrize("length", [21, 99])
+def test_an_epoch_that_an_earlier_version_began_keeps_its_random_numbers(monkeypatch, length: int):
     def build(shard: StreamShard):
-        return ((shard.index, it % 3 or random.random()) for it in count())
+        return ((shard.index, it % 3 or random.random()) for it in range(length))
 
     with monkeypatch.context() as patch:
         never_counted = property(lambda _: None, lambda *_: None)
         patch.setattr("spareline.data.draws.Draws.counts", never_counted, raising=False)
         batches = (first := Host(Stream(build), groups=1)).train(25)
-    assert Host(Stream(build), 1, first).load(0, 24) == batches[24][0]
+    second = Host(Stream(build), 1, first)
+    assert second.load(0, 24) == batches[24][0]
+    assert second.facts == first.facts
 
 
 def test_a_stream_sees_what_updates_do_to_the_state():

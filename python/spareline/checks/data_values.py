@@ -1,5 +1,6 @@
 """Finds the values that loading a batch may read, such as a transform's size."""
 
+import dis
 import logging
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
@@ -133,8 +134,8 @@ class DataSearch:
         self._names |= (names := _names_in(code))
         for name in sorted(names):
             yield from self._in_code(getattr(kind, name, None), kind)
-            if name in function.__globals__:
-                yield name, partial(function.__globals__.get, name, MISSING)
+        for name in sorted(_globals_in(code) & function.__globals__.keys()):
+            yield name, partial(function.__globals__.get, name, MISSING)
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             yield name, partial(getattr, cell, "cell_contents")
 
@@ -155,6 +156,13 @@ def _names_in(code: CodeType) -> set[str]:
     inner = (_names_in(it) for it in code.co_consts if isinstance(it, CodeType))
     texts = (it for it in code.co_consts if isinstance(it, str) and it.isidentifier())
     return {*code.co_names, *texts}.union(*inner)
+
+
+def _globals_in(code: CodeType) -> set[str]:
+    """A variable of the script's loop may have the name of an attribute, or of a batch's key."""
+    inner = (_globals_in(it) for it in code.co_consts if isinstance(it, CodeType))
+    own = {it.argval for it in dis.get_instructions(code) if it.opname == "LOAD_GLOBAL"}
+    return own.union(*inner)
 
 
 def _names_of(owner: object, read: frozenset[str]) -> Mark:

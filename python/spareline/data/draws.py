@@ -30,10 +30,10 @@ _STATES: tuple[Callable[[], object], ...] = (
 
 
 class Draws:
-    def __init__(self, shard: StreamShard) -> None:
+    def __init__(self, shard: StreamShard, *, are_counted: bool) -> None:
         self._shard = shard
-        #: `None` in an epoch that an earlier version has begun, which counted every read.
-        self.counts: Sequence[int] | None = [0] * len(SEEDERS) if shard.has_distinct_seeds else None
+        #: `None` if every read counts, as in a stream that an earlier version has begun.
+        self.counts: Sequence[int] | None = [0] * len(SEEDERS) if are_counted else None
 
     @contextmanager
     def reading(self, offset: int) -> Iterator[None]:

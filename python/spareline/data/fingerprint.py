@@ -48,7 +48,7 @@ def rough_digest(batch: object) -> int | None:
     """
     found = dict(_leaves(batch, "batch", _DEPTH_MAX, _roughly))
     arrays = [it for it in found.values() if it.shape]
-    text = repr(sorted(map(repr, arrays or found.values())))
+    text = repr(sorted(map(repr, arrays or map(_without_folder, found.values()))))
     return int.from_bytes(blake2b(text.encode(), digest_size=8).digest()) if found else None
 
 
@@ -79,6 +79,10 @@ def rows_of(value: object, depth: int = 3) -> int:
 def describe_size(leaves: Mapping[str, Leaf]) -> str:
     shapes = [list(leaf.shape) for leaf in leaves.values() if leaf.shape is not None]
     return f"{len(leaves)} values, beginning with tensors of the shapes {shapes[:4]}"
+
+
+def _without_folder(leaf: Leaf) -> Leaf:
+    return leaf if " " in leaf.content else leaf._replace(content=leaf.content.rpartition("/")[2])
 
 
 def _exactly(array: Any) -> str:

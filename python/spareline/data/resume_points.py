@@ -169,6 +169,12 @@ class ResumePoints:
     def redealings(self) -> tuple[Redealing, ...]:
         return self.continuation.redealings if self.continuation else ()
 
+    @property
+    def are_draws_counted(self) -> bool:
+        """Not in a stream that an earlier version has begun. All of a run's points agree on it."""
+        point = self.of(min(self._complete, default=0))
+        return point is None or point.draws is not None
+
     def of(self, group: int) -> ResumePoint | None:
         return ResumePoint.decode(self._complete.get(group, b""))
 

@@ -26,10 +26,19 @@ _log = logging.getLogger(__name__)
 
 class ShardReader:
     def __init__(
-        self, stream: Stream, shard: StreamShard, start: ResumePoint | None = None
+        self,
+        stream: Stream,
+        shard: StreamShard,
+        start: ResumePoint | None = None,
+        *,
+        counts_draws: bool = False,
     ) -> None:
-        """Begins at `start`: by its state if it has one, or else by reading up to it."""
+        """Begins at `start`: by its state if it has one, or else by reading up to it.
+
+        A probe counts no draws, because the logs of existing runs have facts about its batches.
+        """
         self._stream = stream
+        self._counts_draws = counts_draws if start is None else start.draws is not None
         self.shard = shard if start is None else replace(shard, epoch=start.epoch)
         #: The number of the batch that `read` gives next.
         self.batch = 0 if start is None else start.batch
@@ -39,7 +48,7 @@ class ShardReader:
         self._iterator: Iterator[Any] = iter(())
         self._offset = 0
         self._since: int | None = None
-        self._workers, self._draws = WorkerWatch(), Draws(self.shard)
+        self._workers, self._draws = WorkerWatch(), self._new_draws()
         #: The epoch in which the latest batch began.
         self._batch_epoch = self.shard.epoch
         self._private = PrivateBatches(owns_shared_memory=True)
@@ -118,7 +127,7 @@ class ShardReader:
         """
         if point.checked_until == point.batch and self._batch_epoch != point.epoch:
             point = replace(point, epoch=self._batch_epoch, offset=0, state=b"")
-            point = replace(point, since=self._since, draws=Draws(self.shard).counts)
+            point = replace(point, since=self._since, draws=self._new_draws().counts)
         return replace(point, checksum=checksum(batch, point.checksum), checked_until=self.batch)
 
     def matches(self, point: ResumePoint) -> bool:
@@ -135,6 +144,9 @@ class ShardReader:
         loader, self._loader, self._iterator = self._loader, None, iter(())
         if loader is not None and hasattr(loader.batches, "close"):
             loader.batches.close()
+
+    def _new_draws(self) -> Draws:
+        return Draws(self.shard, are_counted=self._counts_draws and self.shard.has_distinct_seeds)
 
     def _read_own(self) -> Any:
         while True:
@@ -169,6 +181,7 @@ class ShardReader:
             )
         self.close()
         if epochs is None or shard.epoch + 1 < epochs:
+            self._stream.check_next_epoch()
             self.shard = replace(shard, epoch=shard.epoch + 1)
             self._open(None, used and self._stream.lasting(used))
 
@@ -176,7 +189,7 @@ class ShardReader:
         """`lasting` is the dataset of the epoch before."""
         shard = self.shard
         seed_everything(derive_seed(shard.run_seed, shard.epoch, "open", "stream"))
-        self._workers, self._draws = WorkerWatch(), Draws(shard)
+        self._workers, self._draws = WorkerWatch(), self._new_draws()
         if lasting is None or self._since is None:
             self._since = None if lasting is None else shard.epoch - 1
         with workers_die_with_parent(), unshared_positions():

@@ -105,6 +105,7 @@ class Stream:
         self._source = source
         self.epochs = epochs
         self.uncopied: list[object] = []
+        self._would_repeat = False
         self.microbatches, self.together = microbatches, together
 
     @property
@@ -146,8 +147,11 @@ class Stream:
         second.load_state_dict(first.state_dict())
         return _first_samples(second) == _first_samples(second)
 
-    def check_epochs_are_apart(self) -> None:
-        """Refuses a dataset that relies on persistent workers to count the calls of `__iter__`."""
+    def check_epochs_are_apart(self, begin_alike: Callable[[], bool]) -> None:
+        """Refuses a dataset that relies on persistent workers to count the calls of `__iter__`.
+
+        One that may be endless is refused only if its first epoch ends.
+        """
         loader: Any = self._source
         if self.epochs == 1 or not getattr(loader, "persistent_workers", False):
             return
@@ -158,10 +162,17 @@ class Stream:
             is_repeated = _first_samples(dataset) == _first_samples(dataset)
         except Exception:
             return  # It may need a worker.
-        if not is_repeated:
+        is_reseeded = not is_repeated and loader.worker_init_fn is not None and not begin_alike()
+        self._would_repeat = not (is_repeated or is_reseeded)
+        if self.epochs is not None or hasattr(dataset, "__len__"):
+            self.check_next_epoch()
+
+    def check_next_epoch(self) -> None:
+        loader: Any = self._source
+        if self._would_repeat:
             raise refusal(
-                f"the {type(dataset).__name__} gives other samples when it is read again, but each "
-                "epoch has new workers, and so would repeat the first",
+                f"the {type(loader.dataset).__name__} gives other samples when it is read again, "
+                "but each epoch has new workers, and so would repeat the first",
                 "give it a set_epoch(epoch), and choose the samples by that",
             )
 
