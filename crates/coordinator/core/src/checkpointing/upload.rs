@@ -156,11 +156,15 @@ impl CheckpointManager {
             Some((checkpoint, can_finish && under_way))
         });
         // A job's time may end after one upload, so its last step waits for no other's shards.
+        // Pins are the exception: the steps after one can be trained again, and it cannot.
+        let is_pin = |it: &Checkpoint| it.is_pinned && self.is_on_live_disks(cluster, it);
         let last = cluster.catalog.in_tier(Tier::Disks).rfind(is_candidate).filter(|it| {
             cluster.stopping
                 && it.is_restorable()
                 && cluster.rewinds.resumes_at(it.step) == cluster.position
                 && self.is_on_live_disks(cluster, it)
+                && !(cluster.catalog.in_tier(Tier::Disks).filter(is_candidate))
+                    .any(|other| other.step != it.step && is_pin(other))
         });
         let chosen = match begun {
             Some((checkpoint, true)) if last.is_none() || !self.is_sending(cluster) => {

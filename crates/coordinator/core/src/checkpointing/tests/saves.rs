@@ -486,6 +486,17 @@ fn a_stop_uploads_its_last_step_before_an_older_one_that_is_under_way() {
 }
 
 #[test]
+fn a_stop_does_not_drop_the_upload_of_a_pin() {
+    let mut rig = Rig::new(2, 1);
+    rig.narrow_store = Duration::from_secs(20);
+    rig.run_to(20);
+    rig.catalog.set_pinned(Step(10), true);
+    (rig.paused, rig.stopping) = (true, true);
+    rig.wait(120);
+    assert_eq!(rig.durable, [10, 20]);
+}
+
+#[test]
 fn a_full_store_is_scrubbed_and_swept_although_an_upload_waits() {
     let mut rig = Rig::new(2, 1);
     (rig.spec.store_mbit, rig.store_quota) = (8, Some(3));
