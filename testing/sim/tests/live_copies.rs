@@ -97,6 +97,20 @@ fn a_host_whose_sigterm_came_first_still_counts_at_the_end_of_its_job() {
 }
 
 #[test]
+fn a_new_leader_counts_that_host_too() {
+    let mut world = held_and_saved(Shape::plain(2, 1));
+    for host in world.host_nodes() {
+        world.run_for(SECOND * 15).unwrap();
+        let node = world.leader().unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, SECOND);
+        world.run_for(SECOND * 15).unwrap();
+        world.inflict(Fault::Terminate(host), NEVER);
+    }
+    assert_eq!(world.run_until(SECOND * 15, has_ended), Ok(true));
+    assert_eq!(shortfall(&world), None);
+}
+
+#[test]
 fn a_pin_that_an_outage_has_left_in_doubt_is_found_again_without_its_disks() {
     let mut shape = Shape::plain(3, 1);
     shape.spec.store = Some("store".into());

@@ -4,7 +4,7 @@
 
 use spareline_protocol::{HostId, Step};
 
-use super::{CheckpointManager, ClusterView, spread::Separation};
+use super::{CheckpointManager, ClusterView, HostView, spread::Separation};
 use crate::run_state::{CatalogEntry, Checkpoint};
 
 impl CheckpointManager {
@@ -16,9 +16,12 @@ impl CheckpointManager {
             && !cluster.catalog.fragile_at_end().contains(&checkpoint.step);
         // A job's signals do not all come at once, so its first hosts leave as if they were drained.
         let is_job_going = cluster.living().all(|(_, it)| it.signalled || it.slot.is_none());
+        // A new leader has heard of no signal. But since the last end, only that or a drain dismisses.
+        let was_signalled =
+            |it: HostView| it.signalled || checkpoint.step > cluster.ended_at && !it.leaving;
         let is_at_rest = |host: &&HostId| {
             let dismissed = cluster.host(**host).filter(|it| it.dismissed);
-            dismissed.is_some_and(|it| was_spread_at_end || is_job_going && it.signalled)
+            dismissed.is_some_and(|it| was_spread_at_end || is_job_going && was_signalled(it))
         };
         checkpoint.on_disks
             && checkpoint.shards.iter().all(|placed| {
