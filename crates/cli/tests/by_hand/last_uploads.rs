@@ -47,3 +47,23 @@ fn coordinators_that_go_first_see_to_it_that_the_store_still_has_the_last_step()
     assert_eq!(COORDINATORS.map(|name| cluster.exit_code(name)), [Some(0); 3]);
     assert!(shard.exists());
 }
+
+#[test]
+fn verify_does_not_pass_a_pin_that_it_cannot_read() {
+    let mut cluster = training();
+    cluster.run("hold --wait");
+    let stored: u64 = cluster.run("checkpoint save --durable").trim().parse().unwrap();
+    fs::rename(cluster.path("store"), cluster.path("away")).unwrap();
+    for step in [stored + 1, stored + 2] {
+        cluster.run(&format!("hold --after {step} --release --wait"));
+        cluster.run("checkpoint save");
+    }
+    let run = cluster.until("it is held", |it| it.state == State::Held).run_id.unwrap();
+    // A file in the place of its folder keeps the older one out of the store.
+    fs::write(cluster.path(&format!("away/{run}/step-{:012}", stored + 1)), "").unwrap();
+    fs::rename(cluster.path("away"), cluster.path("store")).unwrap();
+    cluster.run("stop --wait");
+    assert_eq!(HOSTS.map(|name| cluster.exit_code(name)), [Some(0); 3]);
+    cluster.run(&format!("checkpoint pin {}", stored + 1));
+    assert_eq!(cluster.try_run("checkpoint verify").status.code(), Some(1));
+}

@@ -101,7 +101,8 @@ async fn verify_others(
             (true, false) => sound("on the disks"),
             (false, true) => sound("in the store"),
             (false, false) if !found.in_store && !has_live_holder => {
-                all_sound &= chosen.iter().any(|it| it.in_store && it.step > found.step);
+                all_sound &= found.is_pinned != Some(true)
+                    && chosen.iter().any(|it| it.in_store && it.step > found.step);
                 "not read, because only the disks have it and no host is running".into()
             }
             (false, false) => {
