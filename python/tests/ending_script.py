@@ -33,6 +33,11 @@ def linger() -> None:
         time.sleep(0.1)
 
 
+def takes_over() -> bool:
+    """From a lingering process. To repeat its `break` too would halt the run at once."""
+    return (out / "linger.0").exists() and os.environ["LOCAL_RANK"] != "0"
+
+
 def signal_once(number: int = signal.SIGTERM) -> None:
     if not (out / "signalled").exists():
         (out / "signalled").touch()
@@ -87,7 +92,7 @@ def by_hand() -> tuple[spareline.Run, nn.Module]:
         batches = run.batches(lambda _: torch.randn(8, 4), steps=steps)
         while (batch := next(batches, None)) is not None:
             step(batch)
-            if run.is_main and run.current_step == 5:
+            if run.is_main and run.current_step == 5 and not takes_over():
                 break
         linger()
     elif kind == "inner break":
@@ -95,7 +100,7 @@ def by_hand() -> tuple[spareline.Run, nn.Module]:
         for _ in range(1):
             while (batch := next(batches, None)) is not None:
                 step(batch)
-                if run.is_main and run.current_step == 5:
+                if run.is_main and run.current_step == 5 and not takes_over():
                     break
             linger()
     else:
