@@ -10,7 +10,8 @@ import spareline
 
 
 def own_part(samples: torch.Tensor, part: int) -> torch.Tensor:
-    return samples.chunk(3)[part]
+    # Rolled samples have the same rough digests.
+    return samples.roll(part, 1) if "rolled" in sys.argv else samples.chunk(3)[part]
 
 
 torch.manual_seed(0)

@@ -968,10 +968,16 @@ def test_local_rank_may_choose_what_belongs_to_the_machine(line: str, tmp_path, 
     build_run_beside(line, tmp_path, monkeypatch)
 
 
-def test_local_rank_under_another_name_is_refused_before_the_first_step(cluster: Cluster):
-    cluster.launch("--groups 3 --min-groups 3 --spares 0", HOST_DATA, "argument")
+@pytest.mark.parametrize(
+    ("part", "cause"),
+    [("chunk", "gives other samples"), ("rolled", "computed different gradients in their warm-up")],
+)
+def test_local_rank_under_another_name_is_refused_before_the_first_step(
+    cluster: Cluster, part: str, cause: str
+):
+    cluster.launch("--groups 3 --min-groups 3 --spares 0", HOST_DATA, "argument", part)
     assert cluster.launcher.wait(PATIENCE_S) != 0
-    assert "computed different gradients in their warm-up" in cluster.output()
+    assert cause in cluster.output()
     assert not cluster.commits()
 
 
