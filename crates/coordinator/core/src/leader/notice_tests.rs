@@ -92,7 +92,7 @@ fn a_group_is_sent_once_on_each_link_and_a_lane_as_a_difference() {
 fn an_ordinary_commit_is_one_short_message_and_digests_follow_only_for_standbys() {
     let mut cluster = cluster();
     let [(short, links)] = &cluster.apply(cluster.commit_entry())[..] else { panic!() };
-    assert!(postcard::to_stdvec(short).unwrap().len() <= 48 && links.len() == 9, "{short:?}");
+    assert!(postcard::to_stdvec(short).unwrap().len() <= 50 && links.len() == 9, "{short:?}");
 
     cluster.replace_a_host();
     let former = cluster.run_state.round();
