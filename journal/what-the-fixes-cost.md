@@ -39,3 +39,14 @@ The same two commands ran again, in turns, on another VM of that kind.
 
 This time the goodputs do not differ by more than their spread, and the first commit comes 0.5 s later after the launch. A step without faults is 34 ms or 2% longer in the median, and the ranges do not overlap.
 About 11 ms of that are in the passes and 16 ms between the phases, which is where the gradients' norms are now taken and the script's values are read. None of this has been measured on a GPU.
+
+## The fixes after 9c8651d9
+
+Again three runs each, in turns. They do not show which fix costs what. The checksum of every gradient (9c8-K15) is the likeliest, and a commit's notice has grown by up to two bytes.
+
+    python benchmarks/capped_links/steps.py --shapes ddp4 short --steps 12 --turns 1
+
+| Step against plain PyTorch's | 9c8651d9 | 8924a83e |
+|---|---|---|
+| `ddp4` | 1.001, 1.005, 0.994 (+2, +8, -11 ms) | 1.013, 1.020, 1.024 (+20, +32, +39 ms) |
+| `short` | 1.094, 1.159, 1.090 (+13, +22, +13 ms) | 1.184, 1.246, 1.188 (+25, +34, +27 ms) |
