@@ -72,10 +72,19 @@ impl Metrics {
         self.gauge("awaits_data", "1 while the training data cannot be loaded", status.awaits_data);
         self.gauge("warnings", "The warnings in the status", status.warnings.len() as f64);
         self.counter("restores", "Restores from a checkpoint", status.restores as f64);
+        self.gauge(
+            "evaluation_seconds",
+            "How long this step has waited for an evaluation",
+            status.evaluated_s,
+        );
         let optional = [
             ("loss", "The loss of the last step", status.loss.map(f64::from)),
             ("step_duration_seconds", "The median time between recent commits", status.step_s),
-            ("last_commit_age_seconds", "The time since the last commit", status.since_commit_s),
+            (
+                "last_commit_age_seconds",
+                "The time since the last commit or resume",
+                status.since_commit_s,
+            ),
         ];
         for (name, help, value) in optional {
             value.inspect(|&value| self.gauge(name, help, value));
@@ -181,11 +190,7 @@ impl Metrics {
     }
 
     fn of_totals(&mut self, totals: &Totals) {
-        self.counter(
-            "batches",
-            "Committed batches: one for each group and step",
-            totals.batches as f64,
-        );
+        self.counter("batches", "The batches in committed steps", totals.batches as f64);
         self.counter("incidents", "Disturbances of training", totals.incidents as f64);
         self.counter(
             "watched_seconds",

@@ -2,7 +2,7 @@
 
 use spareline_coordinator_core::{
     placement::Move,
-    run_state::{Cause, Entry, Fault, Membership, RunState, VoteResult},
+    run_state::{Cause, Change, Entry, Fault, Membership, RunState, VoteResult},
 };
 use spareline_protocol::{
     Digest, GroupId, GroupSet, HostId, Identity, Incarnation, LogId, Peer, PlacementHint, RunId,
@@ -18,9 +18,12 @@ pub struct Rig {
     pub run_state: RunState,
     pub timeline: Timeline,
     pub durations: Durations,
+    pub changes: Vec<(f64, Change)>,
     pub term: u64,
     pub t: f64,
-    step_s: f64,
+    pub step_s: f64,
+    /// How long the next step has waited for an evaluation.
+    pub evaluated_s: f64,
 }
 
 impl Rig {
@@ -31,9 +34,11 @@ impl Rig {
             run_state,
             timeline: Timeline::default(),
             durations: Durations::default(),
+            changes: Vec::new(),
             term: 1,
             t: 1.8e9,
             step_s,
+            evaluated_s: 0.0,
         };
         let slots = spec.slot_count() as u32;
         let domain = |n: u32| n.checked_sub(slots).unwrap_or(n / spec.hosts_per_domain);
@@ -67,6 +72,7 @@ impl Rig {
         for change in self.run_state.apply(log_id, entry) {
             self.timeline.observe(&self.run_state, self.term, self.t, &change);
             self.durations.observe(&self.run_state, self.t, self.t, &change);
+            self.changes.push((self.t, change));
         }
     }
 
@@ -88,6 +94,9 @@ impl Rig {
                 passes: Vec::new(),
                 transfer: Default::default(),
                 written_sums: Vec::new(),
+                evaluated: std::time::Duration::from_secs_f64(std::mem::take(
+                    &mut self.evaluated_s,
+                )),
                 timings: Default::default(),
             };
             let membership = Membership {
@@ -130,6 +139,6 @@ impl Rig {
     }
 
     pub fn snapshot(&self) -> TimelineSnapshot {
-        self.timeline.snapshot(self.t)
+        self.timeline.snapshot(self.t, self.evaluated_s)
     }
 }

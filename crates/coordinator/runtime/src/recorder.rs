@@ -54,9 +54,12 @@ impl Recorder {
     }
 
     /// The timeline until `t`.
-    pub fn snapshot(&mut self, t: f64) -> TimelineSnapshot {
+    pub fn snapshot(&mut self, t: f64, evaluated_s: f64) -> TimelineSnapshot {
         let durations = self.durations.clone();
-        TimelineSnapshot { durations, ..self.with_timeline(|timeline| timeline.snapshot(t)) }
+        TimelineSnapshot {
+            durations,
+            ..self.with_timeline(|timeline| timeline.snapshot(t, evaluated_s))
+        }
     }
 
     /// A timeline that has panicked begins anew, as it does after a restart.
@@ -175,7 +178,8 @@ fn log(run_state: &RunState, change: &Change) {
                 "a new generation began"
             );
         }
-        Change::Committed { step, groups, loss } => {
+        Change::Idle(_) => {}
+        Change::Committed { step, groups, loss, .. } => {
             debug!(step = step.0, groups = groups.len(), loss, "committed")
         }
         Change::Replayed { step } => debug!(step = step.0, "replayed"),
@@ -254,10 +258,10 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let history = History::open(Some(&folder.path().join("history"))).unwrap();
         let mut recorder = Recorder { timeline: rig.timeline, ..Recorder::new(history) };
-        assert!(recorder.snapshot(rig.t).totals.batches > 0);
+        assert!(recorder.snapshot(rig.t, 0.0).totals.batches > 0);
 
         let unknown_host = Change::Joined(HostId(u32::MAX));
         recorder.record(&rig.run_state, rig.run_state.log_id(), 0, &unknown_host);
-        assert_eq!(recorder.snapshot(rig.t).totals.batches, 0);
+        assert_eq!(recorder.snapshot(rig.t, 0.0).totals.batches, 0);
     }
 }

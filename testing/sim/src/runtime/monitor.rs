@@ -41,7 +41,7 @@ impl World {
         let (status, unix_s) = self.status_of(node).expect("it is up");
         if is_scraped {
             let coordinator = &mut self.coordinators[me];
-            metrics::render(&status, &coordinator.timeline.snapshot(unix_s));
+            metrics::render(&status, &coordinator.timeline.snapshot(unix_s, status.evaluated_s));
             coordinator.scrape_at = now + SCRAPE_EVERY;
         }
     }
@@ -62,7 +62,7 @@ impl World {
             is_connected: true,
         };
         // This wall clock is a second past the last entry.
-        let unix_s = timeline.snapshot(0.0).now_t + 1.0;
+        let unix_s = timeline.snapshot(0.0, 0.0).now_t + 1.0;
         let builder = StatusBuilder {
             spec: &self.shape.spec,
             me,

@@ -88,8 +88,7 @@ pub fn is_stuck(status: &Status) -> bool {
     // A skip begins the count of retries anew.
     let has_skipped = status.skipped.latest.last().is_some_and(|it| it.step > status.step);
     let slack_s = if has_skipped { 1.0 } else { STUCK_AFTER_S };
-    let is_overdue = status.since_commit_s.zip(status.step_s);
-    let is_overdue = is_overdue.is_some_and(|(waited, usual)| waited > 3.0 * usual + slack_s);
+    let is_overdue = status.is_overdue(slack_s);
     matches!(status.state, State::Training | State::Reduced) && (status.retries > 0 || is_overdue)
 }
 

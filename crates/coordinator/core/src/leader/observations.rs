@@ -2,7 +2,7 @@
 //!
 //! A step costs it one update for each group, and none for a host.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use spareline_protocol::{Diagnosis, HostId, HostPhase, MachineId, Notice, PhaseTimes, one_line};
 
@@ -13,6 +13,8 @@ use crate::run_state::{Cause, Change, Entry, Role, RunState};
 const WEIGHT: f64 = 0.05;
 /// A host whose lateness is less than this part of a step is forgotten.
 const LATENESS_MIN: f64 = 0.001;
+/// The leader hears of a working script's progress at least this often.
+const SIGN_OF_LIFE_GAP: Duration = Duration::from_secs(1);
 const PRUNE_EVERY_STEPS: u64 = 64;
 
 /// A new leader begins without any.
@@ -72,6 +74,19 @@ impl Observations {
         }
     }
 
+    /// Counts the time for which the step in flight waits for an evaluation. A hang is none.
+    pub(super) fn time_evaluation(cx: &mut Context) {
+        let view = cx.view();
+        let signs = view.working_speakers().filter_map(|(_, host)| {
+            let activity = view.session(host).report.activity;
+            let at = view.heard_at(host).saturating_sub(activity.elapsed);
+            (activity.phase == HostPhase::UserCode).then_some(at + SIGN_OF_LIFE_GAP)
+        });
+        if let Some(until) = signs.max() {
+            cx.hosts.timing.note_evaluation(until.min(cx.now));
+        }
+    }
+
     pub(super) fn on_change(cx: &mut Context, change: &Change) {
         if let Change::Fault { fault, .. } = change
             && matches!(fault.cause, Cause::Hung | Cause::Late | Cause::Stuck)
@@ -115,6 +130,11 @@ fn faded((mean, of_step): (f64, u64), step: u64) -> f64 {
 }
 
 impl View<'_> {
+    /// How long the step in flight has waited for the script's own code, while that showed progress.
+    pub fn evaluated(&self) -> Duration {
+        self.timing().evaluated()
+    }
+
     /// Whether the trainer of a host that was left behind is still in the work that it was given up in.
     pub fn is_hung(&self, host: HostId) -> bool {
         let (activity, record) =

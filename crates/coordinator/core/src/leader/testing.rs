@@ -116,6 +116,7 @@ impl Cluster {
             passes: Vec::new(),
             transfer: Default::default(),
             written_sums: Vec::new(),
+            evaluated: Default::default(),
             timings: Timings { step: ms(1000), ..Timings::default() },
         };
         Entry::Commit { vote_result, membership: Membership::of(&self.run_state) }

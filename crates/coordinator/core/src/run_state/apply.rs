@@ -22,6 +22,7 @@ impl RunState {
     pub fn apply(&mut self, log_id: LogId, entry: Entry) -> Vec<Change> {
         assert!(log_id.index > self.log_id.index, "entries are applied once, in order");
         self.log_id = log_id;
+        let was_idle = self.is_idle();
         let mut changes = self.changes_of(entry);
         self.follow_for_rollbacks(&changes);
         self.update_catch_up();
@@ -29,7 +30,17 @@ impl RunState {
         self.annals.follow(&changes, &self.steps, &self.faults);
         self.update_deal();
         self.note_lost_owner();
+        if self.is_idle() != was_idle {
+            // It follows its cause, and explains what comes after that.
+            let is_cause = |it: &_| matches!(it, Change::Committed { .. } | Change::Ended(_));
+            let place = changes.iter().rposition(is_cause).map_or(0, |it| it + 1);
+            changes.insert(place, Change::Idle(!was_idle));
+        }
         changes
+    }
+
+    fn is_idle(&self) -> bool {
+        self.is_held() || self.ending.is_some()
     }
 
     pub(super) fn changes_of(&mut self, entry: Entry) -> Vec<Change> {
@@ -325,7 +336,14 @@ impl RunState {
             for group in self.spec.group_ids().filter(|&it| !on_trial.contains(it)) {
                 self.assignments.set_group_untried(group, !participants.contains(group));
             }
-            out.push(Change::Committed { step, groups: contributors.clone(), loss });
+            out.push(Change::Committed {
+                step,
+                groups: contributors.clone(),
+                group_count: self.spec.groups,
+                batches: (batches.len() + self.steps.made_up(step).len()) as u32,
+                loss,
+                evaluated: vote_result.evaluated,
+            });
         } else {
             out.push(Change::Replayed { step });
         }

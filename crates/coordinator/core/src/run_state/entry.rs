@@ -254,6 +254,8 @@ pub struct VoteResult {
     pub written_sums: Vec<WrittenSum>,
     /// What the leader has measured so far.
     pub timings: Timings,
+    /// How long the step waited for the script's own code, while that showed progress.
+    pub evaluated: Duration,
     /// How far the state transfer to a returning group has come.
     pub transfer: TransferProgress,
 }
@@ -384,9 +386,17 @@ pub enum Change {
         step: Step,
         /// The groups whose batches are in the step.
         groups: GroupSet,
+        /// How many groups the run had in the step.
+        group_count: u32,
+        /// How many batches the step has used. Some groups may have computed several.
+        batches: u32,
         /// The mean of the losses that the hosts reported.
         loss: Option<f32>,
+        /// How long the step waited for an evaluation.
+        evaluated: std::time::Duration,
     },
+    /// Whether no step is due from now on, because the run is held or has ended.
+    Idle(bool),
     /// A step that was committed before a restore has been computed again.
     Replayed {
         /// The replayed step.

@@ -88,6 +88,8 @@ impl StatusBuilder<'_> {
         if let Some(run_state) = run_state {
             read_run_state(&mut status, run_state);
             count_hosts(&mut status, run_state, self.view(run_state), detail);
+            status.evaluated_s =
+                self.view(run_state).map_or(0.0, |it| it.evaluated().as_secs_f64());
             status.restore = restore_progress(run_state, self.view(run_state));
             let leader = coordinator.and_then(Coordinator::leader);
             // Launchers ask for the summary all the time.

@@ -145,7 +145,7 @@ fn condition(
 /// A warning that names who holds up the step in flight, if it is overdue.
 pub fn overdue_step(status: &Status, view: View) -> Option<String> {
     let (run_state, waited_s) = (view.run_state, status.since_commit_s?);
-    if run_state.phase() != Phase::Training || waited_s < 3.0 * status.step_s? + OVERDUE_S {
+    if run_state.phase() != Phase::Training || !status.is_overdue(OVERDUE_S) {
         return None;
     }
     let mut late = run_state.assignments().hosts().filter_map(|(host, record)| {

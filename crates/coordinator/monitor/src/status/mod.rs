@@ -63,8 +63,10 @@ pub struct Status {
     pub loss: Option<f32>,
     /// The median time between recent commits.
     pub step_s: Option<f64>,
-    /// The time since the last commit, or `None` if no commit is due.
+    /// The time since the last commit or resume, or `None` if no commit is due.
     pub since_commit_s: Option<f64>,
+    /// How much of that the script has spent on its own code, such as an evaluation.
+    pub evaluated_s: f64,
     /// How often the step in flight has been retried, because every group failed on it.
     pub retries: u32,
     /// Whether those retries wait for the source of the training data.
@@ -136,6 +138,12 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether the step in flight has taken this much longer than three usual ones and its evaluation.
+    pub fn is_overdue(&self, slack_s: f64) -> bool {
+        let times = self.since_commit_s.zip(self.step_s);
+        times.is_some_and(|(waited, usual)| waited - self.evaluated_s > 3.0 * usual + slack_s)
+    }
+
     /// What to ask for next, while a status of [`Detail::Hosts`] lacks some hosts.
     pub fn rest(&self) -> Option<Detail> {
         let (listed, counts) = (self.hosts.len() as u32, self.host_counts.by_condition());

@@ -5,11 +5,13 @@
 //! decides nothing, and is not kept on disk.
 
 mod incident;
+mod pace;
 mod series;
 
 use std::collections::VecDeque;
 
 pub use incident::{Incident, IncidentPhase, PhaseKind};
+use pace::Pace;
 use serde::Serialize;
 pub use series::{Point, Series};
 use spareline_coordinator_core::run_state::{Change, Review, RunState};
@@ -20,9 +22,6 @@ use spareline_protocol::{
 /// How many ended incidents are kept. Each open incident waits for a group, so the number of groups
 /// bounds those.
 const INCIDENTS_MAX: usize = 200;
-const GAPS_MAX: usize = 31;
-/// With no known cause, a step is an incident if it takes this much longer than twice the usual.
-const UNEXPLAINED_STALL_S: f64 = 1.0;
 
 const OUTAGE: &str = "Too many hosts were out of reach for a quorum";
 
@@ -38,12 +37,14 @@ pub struct Timeline {
     last_commit: Option<(Step, Point)>,
     /// Whether the run is held or stopped. That time does not count as lost.
     is_idle: bool,
+    /// Since when a commit is due. After an end, none is until the new job's groups are at work.
+    due_t: Option<f64>,
     /// The host of the previous change, if that was a join. A change of participants right after it
     /// is caused by that host's restart.
     just_joined: Option<HostId>,
     /// Whether the previous change was a rewind, which causes the restore that follows it.
     just_rewound: bool,
-    gaps_s: VecDeque<f64>,
+    pace: Pace,
     totals: Totals,
     term: u64,
     now_t: f64,
@@ -75,7 +76,7 @@ pub struct TimelineSnapshot {
     /// The totals, with a stall that is still going on.
     #[serde(flatten)]
     pub totals: Totals,
-    /// The totals as of the last commit. Unlike `totals`, these never go down, which Prometheus
+    /// The totals as of the last commit or hold. Unlike `totals`, these never go down, which Prometheus
     /// would take for a restart.
     #[serde(skip)]
     pub settled: Totals,
@@ -107,17 +108,23 @@ impl Timeline {
         let just_joined = self.just_joined.take();
         let just_rewound = std::mem::take(&mut self.just_rewound);
         match change {
-            Change::Committed { step, groups, loss, .. } => {
-                // The same entry may have removed groups that took part in this step.
-                let spec = run_state.spec();
-                self.commit(
-                    *step,
-                    groups,
-                    spec.groups.max(groups.len() as u32),
-                    spec.global_batch,
-                    *loss,
-                );
-                self.is_idle = run_state.is_held() && *step == run_state.committed();
+            &Change::Committed { step, ref groups, group_count, batches, loss, evaluated } => {
+                // Steps are missing if a Raft snapshot was installed in place of their entries.
+                if self.last_commit.is_some_and(|(last, _)| step != last.next()) {
+                    self.close_all();
+                    self.series = Series::default();
+                }
+                let (work_s, stall_s) = self.settle_stall(evaluated.as_secs_f64());
+                self.adopt_absent(groups, group_count);
+                self.account(work_s, stall_s, groups, group_count, run_state.spec().global_batch);
+                self.commit(step, groups, batches, loss, stall_s);
+            }
+            Change::Idle(true) => {
+                self.interrupt();
+                self.is_idle = true;
+            }
+            Change::Idle(false) => {
+                (self.is_idle, self.due_t) = (false, self.last_commit.and(Some(self.now_t)));
             }
             Change::Fault { fault, slot: Some(slot), fenced } => {
                 let name = &run_state.assignments().host(fault.host).name;
@@ -144,11 +151,9 @@ impl Timeline {
                         incident.add_cause(cause);
                     });
                 }
-                self.is_idle |= run_state.is_held();
-                if participants.is_empty()
-                    && !run_state.is_loading()
-                    && run_state.ending().is_none()
-                {
+                if !participants.is_empty() && !self.is_idle {
+                    self.due_t.get_or_insert(self.now_t);
+                } else if !run_state.is_loading() && run_state.ending().is_none() {
                     self.pause();
                 }
             }
@@ -178,6 +183,7 @@ impl Timeline {
                         incident.headline(format!("Halted: {}", why.cause))
                     });
                 }
+                self.interrupt();
                 self.close_all();
             }
             _ => {}
@@ -186,28 +192,24 @@ impl Timeline {
 
     /// The median time between recent commits.
     pub fn step_s(&self) -> Option<f64> {
-        let mut gaps_s = Vec::from(self.gaps_s.clone());
-        gaps_s.sort_by(f64::total_cmp);
-        gaps_s.get(gaps_s.len().saturating_sub(1) / 2).copied()
+        self.pace.step_s()
     }
 
-    /// The time since the last commit, or `None` if no commit is due, as in a held run.
+    /// The time since the last commit or resume, or `None` if no commit is due, as in a held run.
     pub fn since_commit_s(&self, t: f64) -> Option<f64> {
-        let (_, last) = self.last_commit.filter(|_| !self.is_idle)?;
-        Some((t + self.skew_s - last.t).max(0.0))
+        Some((t + self.skew_s - self.due_t?).max(0.0))
     }
 
-    /// The timeline until `t`, including a stall that is still going on.
-    pub fn snapshot(&self, t: f64) -> TimelineSnapshot {
+    /// The timeline until `t`, including a stall that is still going on. The step in flight has
+    /// waited `evaluated_s` for an evaluation.
+    pub fn snapshot(&self, t: f64, evaluated_s: f64) -> TimelineSnapshot {
         let now_t = self.now_t.max(t + self.skew_s);
         let (mut totals, mut stall) = (self.totals, self.stall.clone());
-        if let Some((_, last)) = self.last_commit.filter(|_| !self.is_idle) {
-            let stall_s = self.stall_s(now_t - last.t);
-            totals.watched_s += stall_s;
-            totals.lost_s += stall_s;
-            if let Some(incident) = &mut stall {
-                incident.cost_s += stall_s;
-            }
+        let (_, stall_s) = self.work_and_stall_s(now_t, evaluated_s);
+        totals.watched_s += stall_s;
+        totals.lost_s += stall_s;
+        if let Some(incident) = &mut stall {
+            incident.cost_s += stall_s;
         }
         let earlier = self.ended.iter().chain(&self.recovering).cloned();
         let mut incidents: Vec<_> = earlier.chain(stall).collect();
@@ -224,41 +226,48 @@ impl Timeline {
         }
     }
 
-    /// How much of a gap between commits is lost. The jitter of an undisturbed step is not.
-    fn stall_s(&self, gap_s: f64) -> f64 {
-        let usual_s = self.step_s().unwrap_or(gap_s);
-        let is_stall = self.stall.is_some() || gap_s > 2.0 * usual_s + UNEXPLAINED_STALL_S;
-        if is_stall { (gap_s - usual_s).max(0.0) } else { 0.0 }
+    /// When the step in flight began, if it counts towards the goodput. A job's first step does not.
+    fn watched_t(&self) -> Option<f64> {
+        self.last_commit.and(self.due_t)
+    }
+
+    /// The time of the step in flight until `t`, but for its evaluation.
+    fn work_and_stall_s(&self, t: f64, evaluated_s: f64) -> (f64, f64) {
+        let gap_s = t - self.watched_t().unwrap_or(t);
+        let took_s = (gap_s - self.pace.added_by(evaluated_s)).max(0.0);
+        let stall_s = self.pace.stall_s(took_s, self.stall.is_some());
+        (took_s - stall_s, stall_s)
+    }
+
+    /// Adds the stall of the step in flight to the totals. Returns the step's work, and that stall.
+    fn settle_stall(&mut self, evaluated_s: f64) -> (f64, f64) {
+        let (work_s, stall_s) = self.work_and_stall_s(self.now_t, evaluated_s);
+        if let Some((_, last)) = self.last_commit.filter(|_| stall_s > 0.0) {
+            self.series.push(last, true);
+            self.amend_incident(|incident| incident.cost_s += stall_s);
+            self.totals.watched_s += stall_s;
+            self.totals.lost_s += stall_s;
+        }
+        (work_s, stall_s)
+    }
+
+    /// Stops the clock without a commit. Only a commit tells of an evaluation, so a wait without a
+    /// known cause is no stall.
+    fn interrupt(&mut self) {
+        if self.stall.is_some() {
+            self.settle_stall(0.0);
+        }
+        self.due_t = None;
     }
 
     fn commit(
         &mut self,
         step: Step,
         groups: &GroupSet,
-        group_count: u32,
-        mode: GlobalBatch,
+        batches: u32,
         loss: Option<f32>,
+        stall_s: f64,
     ) {
-        let mut stall_s = 0.0;
-        match self.last_commit {
-            Some((last_step, _)) if step != last_step.next() => {
-                // Steps are missing, because a Raft snapshot was installed in place of their
-                // entries.
-                self.close_all();
-                self.series = Series::default();
-            }
-            Some((_, last)) if !self.is_idle => {
-                let gap_s = self.now_t - last.t;
-                stall_s = self.stall_s(gap_s);
-                if stall_s > 0.0 {
-                    self.series.push(last, true);
-                    self.amend_incident(|incident| incident.cost_s += stall_s);
-                }
-                self.adopt_absent(groups, group_count);
-                self.account(gap_s, stall_s, groups, group_count, mode);
-            }
-            _ => {}
-        }
         self.recovering.extend(self.stall.take());
         for incident in &mut self.recovering {
             incident.groups = incident.groups.without(groups);
@@ -268,11 +277,11 @@ impl Timeline {
             incident.review(t.min(self.now_t));
         }
         self.retire();
-        self.totals.batches += groups.len() as u64;
+        self.totals.batches += u64::from(batches);
         let goodput = self.totals.goodput().unwrap_or(1.0);
         let point = Point { t: self.now_t, batches: self.totals.batches, goodput, loss };
         self.series.push(point, stall_s > 0.0);
-        self.last_commit = Some((step, point));
+        (self.last_commit, self.due_t) = (Some((step, point)), Some(self.now_t));
     }
 
     /// Charges the groups that are still absent after an outage to that outage's incident, although
@@ -289,30 +298,22 @@ impl Timeline {
 
     fn account(
         &mut self,
-        gap_s: f64,
+        work_s: f64,
         stall_s: f64,
         groups: &GroupSet,
         group_count: u32,
         mode: GlobalBatch,
     ) {
+        let Some(began_t) = self.watched_t() else { return };
         let (all, present) = (f64::from(group_count), groups.len() as f64);
-        // The share of the step that each absent group costs. All wait for a stand-in's further pass.
-        let share = match mode {
-            GlobalBatch::Constant if present < all => {
-                (1.0 - 1.0 / (all / present).ceil()) / (all - present)
-            }
-            _ => 1.0 / all,
-        };
-        let group_s = (gap_s - stall_s) * share;
+        let absence_s = self.pace.absence_s(work_s, present, all, mode);
+        let group_s = absence_s / (all - present).max(1.0);
         for incident in self.open() {
             incident.cost_s += group_s * incident.groups.without(groups).len() as f64;
         }
-        self.totals.watched_s += gap_s;
-        self.totals.lost_s += stall_s + group_s * (all - present);
-        if self.gaps_s.len() == GAPS_MAX {
-            self.gaps_s.pop_front();
-        }
-        self.gaps_s.push_back(gap_s);
+        self.totals.watched_s += self.now_t - began_t - stall_s;
+        self.totals.lost_s += absence_s;
+        self.pace.note(self.now_t - began_t, present >= all);
     }
 
     /// Records a fault. If its group is already absent, the fault is added to the incident that
@@ -385,12 +386,12 @@ impl Timeline {
 
     /// Amends the incident of the step in flight, and opens it if there is none.
     fn amend_incident(&mut self, amend: impl FnOnce(&mut Incident)) {
-        let Some((step, last)) = self.last_commit.filter(|_| !self.is_idle) else { return };
+        let Some(((step, _), due_t)) = self.last_commit.zip(self.due_t) else { return };
         let step_s = self.step_s();
         amend(self.stall.get_or_insert_with(|| {
             // A silent host is noticed only after a timeout, so the incident starts when the step
             // was due.
-            let started_t = self.now_t.min(last.t + step_s.unwrap_or(0.0));
+            let started_t = self.now_t.min(due_t + step_s.unwrap_or(0.0));
             self.totals.incidents += 1;
             let id = self.totals.incidents;
             let phases = vec![IncidentPhase { kind: PhaseKind::Stalled, started_t }];

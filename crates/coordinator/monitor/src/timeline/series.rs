@@ -12,7 +12,7 @@ const SPACING_MIN_S: f64 = 1.0;
 pub struct Point {
     /// In Unix seconds.
     pub t: f64,
-    /// The batches committed so far: one for each group in each step.
+    /// The batches committed so far.
     pub batches: u64,
     /// The fraction of the time until then that was not lost.
     pub goodput: f64,

@@ -177,6 +177,80 @@ fn a_hold_is_no_loss() {
 }
 
 #[test]
+fn the_clock_runs_from_a_resume() {
+    let mut rig = rig();
+    rig.apply(Entry::Hold { after: Step(11), then_stop: false });
+    rig.steps(1);
+    rig.t += 3600.0;
+    assert_eq!(rig.timeline.since_commit_s(rig.t), None);
+    rig.apply(Entry::Resume);
+    rig.t += 101.0;
+    assert_eq!(rig.timeline.since_commit_s(rig.t), Some(101.0));
+    assert_eq!(rig.snapshot().totals.lost_s, 100.0);
+}
+
+#[test]
+fn the_clock_runs_in_a_jobs_first_step() {
+    let rig = Rig::new(RunSpec::default(), 1.0);
+    assert_eq!(rig.timeline.since_commit_s(rig.t + 70.0), Some(70.0));
+}
+
+#[test]
+fn an_outage_is_lost_until_a_hold_or_a_stop() {
+    let hold = Entry::Hold { after: Step(10), then_stop: false };
+    for entry in [hold, Entry::End(Ending::Stopped(Step(10)))] {
+        let mut rig = rig();
+        rig.outage();
+        rig.t += 21.0;
+        rig.apply(entry);
+        rig.t += 3600.0;
+        let snapshot = rig.snapshot();
+        assert_eq!((snapshot.settled.lost_s, snapshot.totals.lost_s), (20.0, 20.0));
+        assert_eq!(snapshot.incidents[0].cost_s, 20.0);
+    }
+}
+
+#[test]
+fn a_coordinator_that_applies_the_whole_log_at_once_has_the_same_totals() {
+    let mut rig = rig();
+    rig.outage();
+    rig.t += 20.0;
+    rig.admit(&[0, 1, 2, 3]);
+    rig.apply(Entry::Plan(PlanChange::Resize(8)));
+    rig.apply(Entry::Hold { after: Step(11), then_stop: true });
+    rig.steps(1);
+    let mut restarted = Timeline::default();
+    rig.changes.iter().for_each(|(t, it)| restarted.observe(&rig.run_state, rig.term, *t, it));
+    assert_eq!(restarted.snapshot(rig.t, 0.0).totals.lost_s, 20.0);
+}
+
+#[test]
+fn an_evaluation_is_no_loss_but_a_stall_beside_it_is() {
+    let mut rig = rig();
+    (rig.t, rig.evaluated_s) = (rig.t + 150.0, 150.0);
+    assert_eq!(rig.snapshot().goodput, Some(1.0));
+    rig.steps(1);
+    assert_eq!((rig.snapshot().goodput, rig.snapshot().incidents.len()), (Some(1.0), 0));
+    (rig.t, rig.evaluated_s) = (rig.t + 150.0, 140.0);
+    rig.steps(1);
+    assert_eq!(rig.snapshot().totals.lost_s, 10.0);
+}
+
+#[test]
+fn a_balanced_step_has_all_batches_and_loses_what_it_takes_longer() {
+    let spec = RunSpec { groups: 4, global_batch: GlobalBatch::Balanced, ..RunSpec::default() };
+    let mut rig = Rig::new(spec, 1.0);
+    rig.steps(10);
+    rig.fail("g2r0", Cause::Closed, 0.0);
+    rig.step_s = 2.0;
+    rig.steps(1);
+    let before = rig.snapshot().totals;
+    rig.steps(50);
+    let after = rig.snapshot().totals;
+    assert_eq!((after.lost_s - before.lost_s, after.batches - before.batches), (50.0, 200));
+}
+
+#[test]
 fn time_goes_on_under_a_leader_whose_clock_is_behind() {
     let mut rig = rig();
     (rig.term, rig.t) = (2, rig.t - 500.0);

@@ -322,7 +322,13 @@ impl Driver {
                 self.feed_stored().await;
             }
             Input::TimelineSnapshot(reply) => {
-                drop(reply.send(self.recorder.snapshot(self.log_clock.unix_s())))
+                let evaluated = self.instance.iter().find_map(|it| {
+                    let (leader, run_state) =
+                        it.coordinator.leader().zip(it.coordinator.run_state())?;
+                    Some(leader.view(it.now(), run_state).evaluated())
+                });
+                let evaluated_s = evaluated.unwrap_or_default().as_secs_f64();
+                drop(reply.send(self.recorder.snapshot(self.log_clock.unix_s(), evaluated_s)))
             }
             Input::Snapshot(log_id, data) => self.feed(Event::Snapshot(log_id, data)).await,
             Input::Signal(StopSignal::Interrupt) => self.begin_to_stop().await,

@@ -97,6 +97,8 @@ pub(crate) struct TimingStats {
     pub step_began_at: Now,
     /// When the current round of that step began.
     pub round_began_at: Now,
+    /// How long that step has waited for an evaluation, and until when that is counted.
+    evaluated: (Duration, Now),
     /// When some rank was last seen to have no live copy of its state, or one whose update is put off.
     pub lacked_copy_at: Now,
     /// How often the step in flight was started again with the same groups, other than by a review.
@@ -161,6 +163,17 @@ impl TimingStats {
         (self.step_began_at, self.round_began_at, self.redos, self.admissions) = (now, now, 0, 0);
         (self.standstill, self.exchange) = (Duration::ZERO, Duration::ZERO);
         self.own_passes.clear();
+        self.evaluated = (Duration::ZERO, now);
+    }
+
+    /// Records that a participant's script has shown progress in its own code until then.
+    pub fn note_evaluation(&mut self, until: Now) {
+        let from = self.evaluated.1.max(self.round_began_at);
+        self.evaluated = (self.evaluated.0 + until.saturating_sub(from), until.max(from));
+    }
+
+    pub fn evaluated(&self) -> Duration {
+        self.evaluated.0
     }
 
     /// Records that the exchange has gone on for this long after the last pass.

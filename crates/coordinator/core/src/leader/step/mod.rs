@@ -257,6 +257,7 @@ impl StepInFlight {
             passes: results.passes(),
             written_sums: cx.storage.sums.unlogged(run_state, run_state.position().next()),
             timings: view.timing().summary(),
+            evaluated: view.evaluated(),
             transfer: membership.transfer_at_commit(view, &next.participants),
         };
         Entry::Commit { vote_result, membership: next }

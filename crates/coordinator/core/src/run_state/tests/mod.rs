@@ -56,6 +56,7 @@ fn commit(run_state: &RunState, digest: u64) -> Entry {
         passes: Vec::new(),
         transfer: Default::default(),
         written_sums: Vec::new(),
+        evaluated: Default::default(),
         timings: Timings::default(),
     };
     Entry::Commit {
