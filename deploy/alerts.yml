@@ -1,4 +1,5 @@
 # Prometheus alert rules. Scrape /metrics on every coordinator, as the job `spareline`.
+# Runs are told apart by their names, so give each its own.
 # Only the leader reports on the run, so most rules take the maximum over the coordinators.
 # A single failed host pages nobody: the run deals with it. docs/RUNBOOK.md has the remedies.
 groups:
@@ -18,6 +19,19 @@ groups:
         labels: { severity: page }
         annotations:
           summary: No coordinator can be scraped
+          runbook: docs/RUNBOOK.md#no-majority
+
+      # One run among several, or one whose targets have left the service discovery.
+      - alert: SparelineRunGone
+        expr: >
+          max by (run) (last_over_time(spareline_leader{job="spareline"}[1h]))
+          unless on (run) spareline_leader
+          unless on (run) last_over_time((max by (run) (spareline_state{state="stopped"}))[1h:15s]) == 1
+          unless on () max(up{job="spareline"}) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "no coordinator of {{ $labels.run }} can be scraped"
           runbook: docs/RUNBOOK.md#no-majority
 
       - alert: SparelineHalted
@@ -47,7 +61,8 @@ groups:
 
       - alert: SparelineStepStuck
         expr: >
-          max by (run) (spareline_last_commit_age_seconds - 10 * spareline_step_duration_seconds) > 60
+          max by (run) (spareline_last_commit_age_seconds - spareline_evaluation_seconds
+          - 10 * spareline_step_duration_seconds) > 60
           and on (run) max by (run) (spareline_state{state=~"training|reduced"}) == 1
         for: 1m
         labels: { severity: page }
@@ -62,6 +77,31 @@ groups:
         annotations:
           summary: "{{ $labels.run }} has been starting or restoring for 20 minutes"
           runbook: docs/RUNBOOK.md#restoring
+
+      # The rules above each need one state to last.
+      - alert: SparelineCrashLoop
+        expr: >
+          max by (run) (spareline_last_commit_age_seconds - spareline_evaluation_seconds) > 120
+          and on (run) (
+            spareline_restores_total - min_over_time(spareline_restores_total[10m]) >= 3
+            or changes(spareline_state{state="paused"}[10m]) >= 6
+          )
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.run }} recovers again and again, but commits nothing"
+          runbook: docs/RUNBOOK.md#a-step-does-not-finish
+
+      - alert: SparelineNoProgress
+        expr: >
+          max by (run) (spareline_committed_step) == min by (run) (min_over_time(spareline_committed_step[5m]))
+          unless on (run) spareline_state{state=~"held|stopped"} == 1
+          unless on (run) delta(spareline_evaluation_seconds[5m]) > 150
+          unless on (run) ALERTS{alertstate="firing", severity="page", alertname!="SparelineNoProgress"}
+        for: 25m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.run }} has committed nothing for half an hour"
+          runbook: docs/RUNBOOK.md#a-step-does-not-finish
 
       - alert: SparelineSlotsVacant
         expr: >

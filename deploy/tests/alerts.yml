@@ -36,6 +36,7 @@ tests:
       - {series: 'spareline_awaits_data{run="unfed"}', values: 1x30}
       - {series: 'spareline_state{run="hung",state="training"}', values: 1x30}
       - {series: 'spareline_last_commit_age_seconds{run="hung"}', values: 0+60x30}
+      - {series: 'spareline_evaluation_seconds{run="hung"}', values: 0x30}
       - {series: 'spareline_step_duration_seconds{run="hung"}', values: 5x30}
       - {series: 'spareline_state{run="loading",state="restoring"}', values: 1x30}
       - {series: 'spareline_state{run="dry",state="reduced"}', values: 1x30}
@@ -69,3 +70,33 @@ tests:
           - {labels: '{alertname="SparelineCoordinatorMissing",run="two"}', value: 1}
           - {labels: '{alertname="SparelineIdle",run="forgotten"}', value: 1}
           - {labels: '{alertname="SparelineWarning",run="uneasy"}', value: 1}
+
+  - name: a run that commits nothing pages in whatever states it is, unless it evaluates or has stopped
+    interval: 1m
+    input_series:
+      - {series: 'up{job="spareline"}', values: 1x30}
+      - {series: 'spareline_leader{job="spareline",run="dead"}', values: 1x5 stale}
+      - {series: 'spareline_leader{job="spareline",run="done"}', values: 1x5 stale}
+      - {series: 'spareline_state{run="done",state="stopped"}', values: 0x4 1 stale}
+      - {series: 'spareline_committed_step{run="crashing"}', values: 7x30}
+      - {series: 'spareline_last_commit_age_seconds{run="crashing"}', values: 0+60x30}
+      - {series: 'spareline_evaluation_seconds{run="crashing"}', values: 0x30}
+      - {series: 'spareline_restores_total{run="crashing"}', values: 0+15x30}
+      - {series: 'spareline_committed_step{run="slowly crashing"}', values: 7x30}
+      - {series: 'spareline_state{run="slowly crashing",state="restoring"}', values: 1x13 0 1x15}
+      - {series: 'spareline_state{run="evaluating",state="training"}', values: 1x30}
+      - {series: 'spareline_committed_step{run="evaluating"}', values: 7x30}
+      - {series: 'spareline_last_commit_age_seconds{run="evaluating"}', values: 0+60x30}
+      - {series: 'spareline_evaluation_seconds{run="evaluating"}', values: 0+60x30}
+      - {series: 'spareline_step_duration_seconds{run="evaluating"}', values: 5x30}
+    promql_expr_test:
+      - expr: count by (alertname, run) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="SparelineCrashLoop",run="crashing"}', value: 1}
+      - expr: count by (alertname, run) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="SparelineRunGone",run="dead"}', value: 1}
+          - {labels: '{alertname="SparelineCrashLoop",run="crashing"}', value: 1}
+          - {labels: '{alertname="SparelineNoProgress",run="slowly crashing"}', value: 1}
