@@ -245,12 +245,14 @@ impl Machine {
         if node.is_leaving || node.is_host() && is_past_end {
             return Ok(());
         }
+        let is_starting = node.is_host() && !node.life.is_warm;
         if !node.life.is_warm {
             self.failed_starts += 1;
             node.failing_since.get_or_insert_with(Instant::now);
         }
         check_not_halted(status)?;
-        let is_fatal = status.state == State::Stopped && !is_past_end
+        // A stopped run stays so until the new job's first host has warmed up and joined.
+        let is_fatal = status.state == State::Stopped && !is_past_end && !is_starting
             || is_refused && !node.has_been_restarted;
         if is_fatal || self.cannot_start(status) {
             return Err(give_up(&name, exit));
@@ -277,7 +279,9 @@ impl Machine {
         let keeps_failing = |host: &Node| host.failing_since.is_some_and(has_lasted);
         let is_stuck = match status.state {
             State::Starting => true,
-            State::Paused | State::Restoring => !hosts().any(|host| host.life.is_warm),
+            State::Paused | State::Restoring | State::Stopped => {
+                !hosts().any(|host| host.life.is_warm)
+            }
             _ => false,
         };
         // No host can warm up without the data.
