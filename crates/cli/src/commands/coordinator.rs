@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 
-use spareline_coordinator::{Config, Server};
-use spareline_net::{Role, Security};
+use spareline_coordinator::{Config, Server, admin::Client, status::Detail};
+use spareline_net::{Network, Role, Security};
 use spareline_node::StopSignals;
 use spareline_protocol::{Refusal, RunSpec};
 
@@ -79,7 +79,13 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         hooks: node.hooks,
     };
     runtime::block_on(async {
-        from_store.apply(&mut config.spec, &config.dir).await?;
+        if let Err(error) = from_store.apply(&mut config.spec, &config.dir).await {
+            // Only a new run needs its origin to be found. A replacement gets it with the log.
+            if FromStore::is_remembered(&config.dir) || !has_run_begun(&config).await {
+                return Err(error);
+            }
+            tracing::info!("--from-store is ignored, since the other coordinators have the run");
+        }
         let signals = StopSignals::listen()?;
         let (origin, dir) = (config.spec.origin.clone(), config.dir.clone());
         let server = Server::start(config).await?;
@@ -88,6 +94,16 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         server.run(signals).await?;
         Ok(Exit::Success)
     })
+}
+
+async fn has_run_begun(config: &Config) -> bool {
+    let others = config.coordinators.iter().filter(|(name, _)| **name != config.name);
+    let addresses = Vec::from_iter(others.map(|(_, address)| address.clone()));
+    if addresses.is_empty() {
+        return false;
+    }
+    let client = Client::new(addresses, Network::new(&config.name, config.security.clone()));
+    client.status(Detail::Summary).await.is_ok_and(|it| it.run_id.is_some())
 }
 
 impl SpecFlags {

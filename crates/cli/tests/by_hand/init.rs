@@ -158,6 +158,11 @@ fn a_run_that_lost_every_disk_goes_on_only_from_its_store() {
     COORDINATORS.into_iter().for_each(|name| cluster.start_with(name, &remedy));
     cluster.run("init");
     assert_ne!(cluster.until_whole().run_id.unwrap(), lost);
+
+    // A replacement takes the origin from the log, even if its flags no longer select one.
+    wipe(&mut cluster, &["c2"]);
+    cluster.start_with("c2", "--from-store store --from-run cleared-away");
+    eventually("c2 has caught up", || cluster.get("c2", "/readyz").filter(|it| it.0 == 200));
 }
 
 /// Every coordinator comes back with a backup that was made after a stop, and the run had gone on

@@ -111,10 +111,14 @@ impl FromStore {
         spareline_node::durable::sync_folder(dir)
     }
 
+    pub fn is_remembered(dir: &Path) -> bool {
+        dir.join(REMEMBERED).exists()
+    }
+
     /// Records the origin in `dir`. Call it after the coordinator has locked that folder.
     pub fn remember(origin: Option<&Origin>, dir: &Path) -> io::Result<()> {
         match origin {
-            Some(origin) if !dir.join(REMEMBERED).exists() => spareline_node::write_atomically(
+            Some(origin) if !Self::is_remembered(dir) => spareline_node::write_atomically(
                 &dir.join(REMEMBERED),
                 &serde_json::to_vec(origin)?,
             ),

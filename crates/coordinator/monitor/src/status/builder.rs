@@ -331,6 +331,7 @@ impl StatusBuilder<'_> {
         if self.spec.reduction == Reduction::Auto {
             logged.reduction = Reduction::Auto;
         }
+        logged.origin.take_if(|_| self.spec.origin.is_none());
         if *self.spec != logged {
             let me = &status.coordinator;
             warnings.push(format!("{me} was started with another [run] table than the log has"));
