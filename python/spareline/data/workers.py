@@ -12,6 +12,7 @@ import signal
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
+from multiprocessing.process import BaseProcess
 
 from spareline import launcher, torch_compat
 from spareline._native import take_sigterm_only_from_parent
@@ -24,6 +25,19 @@ _thread = threading.local()
 
 def die_with_parent() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def die_with_host() -> None:
+    """A fork server's worker is no child of the host, and keeps its own parent alive."""
+    die_with_parent()
+    host = multiprocessing.parent_process()
+    if host is not None and host.pid != os.getppid():
+        threading.Thread(target=_exit_after, args=(host,), name="host's end", daemon=True).start()
+
+
+def _exit_after(host: BaseProcess) -> None:
+    host.join()
+    os._exit(1)
 
 
 def take_sigterm_only_from_host() -> None:
