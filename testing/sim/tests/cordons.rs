@@ -119,7 +119,7 @@ fn a_health_check_that_fails_everywhere_leaves_the_run_its_groups_and_its_spares
     assert_eq!(counts(&world), (0, 0, 4));
 
     // Once the check has been mended, the one machine that still fails counts again.
-    machines[1..].iter().for_each(|it| tell(&mut world, it, CordonChange::CheckPassed));
+    machines[1..].iter().for_each(|it| tell(&mut world, it, CordonChange::CheckPassed(SECOND)));
     run(&mut world, MINUTE);
     assert_eq!(counts(&world), (2, 0, 4));
 }
@@ -171,5 +171,47 @@ fn a_host_that_hangs_does_not_count_as_a_spare() {
         run(&mut world, SECOND * 45);
         let counts = world.status().unwrap().host_counts;
         assert_eq!((counts.hung, counts.spare), (hung, spares));
+    }
+}
+
+#[test]
+fn machines_that_are_gone_do_not_discredit_the_health_check() {
+    let mut world = at_step(Shape::plain(4, 1), 0, 5);
+    for slot in ["g0r0", "g1r0", "g2r0"] {
+        let node = holder(&world, slot);
+        let mut hosts = world.status().unwrap().hosts.into_iter();
+        let name = hosts.find(|it| it.name == world.name(node)).unwrap().machine;
+        fail_check(&mut world, &name);
+        run(&mut world, MINUTE);
+        crash(&mut world, node, FOR_GOOD);
+        run(&mut world, MINUTE);
+    }
+    assert_eq!(counts(&world), (3, 0, 4));
+}
+
+#[test]
+fn a_cordoned_host_hands_over_in_a_held_run() {
+    for needs_group in [None, Some(NeedsGroup::ToBuild)] {
+        let mut world = at_step(Shape { needs_group, ..paired() }, 0, 5);
+        world.command(Command::Hold { after: None });
+        run(&mut world, MINUTE);
+        cordon(&mut world, "d1m0");
+        run(&mut world, MINUTE);
+        assert_eq!(counts(&world), (2, 0, 0));
+        world.command(Command::Resume);
+        assert!(!run(&mut world, MINUTE).iter().any(|it| matches!(it, Change::Restore { .. })));
+        assert_eq!(counts(&world), (2, 0, 4));
+    }
+}
+
+#[test]
+fn one_launchers_passes_do_not_lift_a_cordon_while_anothers_check_fails() {
+    let mut world = at_step(paired(), 0, 5);
+    fail_check(&mut world, "d1m0");
+    for cordoned in [2, 0] {
+        run(&mut world, MINUTE);
+        tell(&mut world, "d1m0", CordonChange::CheckPassed(MINUTE * 2));
+        run(&mut world, SECOND * 5);
+        assert_eq!(counts(&world).0, cordoned);
     }
 }

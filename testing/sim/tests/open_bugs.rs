@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{Command, CordonChange, GroupId, Step};
+use spareline_protocol::{GroupId, Step};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Shape, World};
 
 fn crash(node: Node, disk: Disk) -> Fault {
@@ -150,24 +150,6 @@ fn a_new_leader_does_not_prolong_the_wait_before_a_rollback() {
         assert!(goes_on || has_election);
         assert!(goes_on, "wait-begins-anew");
     }
-}
-
-/// Machines that fail one by one, and are each taken away, say nothing against the check.
-#[test]
-#[should_panic(expected = "gone-machines-count")]
-fn machines_that_are_gone_do_not_discredit_the_health_check() {
-    let mut world = at_step(Shape::plain(4, 1), 0, 5);
-    for slot in ["g0r0", "g1r0", "g2r0"] {
-        let node = holder(&world, slot);
-        let mut hosts = world.status().unwrap().hosts.into_iter();
-        let name = hosts.find(|it| it.name == world.name(node)).unwrap().machine;
-        world.command(Command::Cordon { name, change: CordonChange::CheckFailed("Xid 79".into()) });
-        train(&mut world, 10);
-        world.inflict(crash(node, Disk::Empty), FOR_GOOD);
-        train(&mut world, 120);
-    }
-    let cordons = world.run_state().unwrap().cordons();
-    assert_eq!(cordons.ignored_failure(), None, "gone-machines-count");
 }
 
 /// The members cannot reach the leader by themselves before the step has waited too long for them.

@@ -1,6 +1,12 @@
 //! Runs the operator's health check now and then, and tells the leader what it says.
 
-use std::{io, process::Stdio, time::Duration};
+use std::{
+    collections::VecDeque,
+    io,
+    pin::pin,
+    process::Stdio,
+    time::{Duration, Instant},
+};
 
 use rustix::process::{Pid, Signal, kill_process_group};
 use spareline_coordinator::admin::Client;
@@ -10,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::log::Log;
 
 /// A fault that comes and goes must not bring its machine back each time.
-const PASSES_TO_RECOVER: u32 = 3;
+const PASSES_TO_RECOVER: usize = 3;
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Health")]
@@ -45,26 +51,36 @@ impl HealthCheck {
         let Some(command) = self.health_check.as_deref().filter(|it| !it.is_empty()) else {
             return;
         };
-        // An earlier launcher may have left a cordon.
-        let (mut passes, mut may_be_cordoned, mut has_failed) = (0, true, false);
+        let gap = Duration::from_secs(self.health_every_s.into());
+        let tell = |change| client.command(Command::Cordon { name: machine.clone(), change });
+        let (mut passed_at, mut failure) = (VecDeque::new(), None);
         loop {
-            let failure = self
-                .failure(command)
-                .await
-                .unwrap_or_else(|it| Some(format!("cannot run it: {it}")));
-            if let Some(why) = failure.as_ref().filter(|_| !has_failed) {
-                eprintln!("the health check has failed: {why}");
+            let mut check = pin!(self.failure(command));
+            // A failure stands while the next check hangs, whatever other launchers here find.
+            let outcome = loop {
+                match (timeout(gap, &mut check).await, failure.clone()) {
+                    (Ok(outcome), _) => break outcome,
+                    (Err(_), Some(why)) => drop(tell(CordonChange::CheckFailed(why)).await),
+                    (Err(_), None) => {}
+                }
+            };
+            if let Some(why) = outcome.unwrap_or_else(|it| Some(format!("cannot run it: {it}"))) {
+                if failure.replace(why.clone()).is_none() {
+                    eprintln!("the health check has failed: {why}");
+                }
+                passed_at.clear();
+                drop(tell(CordonChange::CheckFailed(why)).await);
+            } else {
+                failure = None;
+                passed_at.push_back(Instant::now());
+                // Another launcher may have left a cordon at any time.
+                if passed_at.len() == PASSES_TO_RECOVER
+                    && let Some(first) = passed_at.pop_front()
+                {
+                    drop(tell(CordonChange::CheckPassed(first.elapsed())).await);
+                }
             }
-            has_failed = failure.is_some();
-            passes = if has_failed { 0 } else { PASSES_TO_RECOVER.min(passes + 1) };
-            let has_recovered = may_be_cordoned && passes == PASSES_TO_RECOVER;
-            let news = failure.map(CordonChange::CheckFailed);
-            if let Some(change) = news.or(has_recovered.then_some(CordonChange::CheckPassed)) {
-                let answer =
-                    client.command(Command::Cordon { name: machine.clone(), change }).await;
-                may_be_cordoned = has_failed || answer.is_err();
-            }
-            sleep(Duration::from_secs(self.health_every_s.into())).await;
+            sleep(gap).await;
         }
     }
 

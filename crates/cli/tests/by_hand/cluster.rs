@@ -112,7 +112,7 @@ impl Cluster {
         self.spawn(machine, &mut command);
     }
 
-    fn spawn(&mut self, name: &str, command: &mut Command) {
+    pub fn spawn(&mut self, name: &str, command: &mut Command) {
         let log = File::options().create(true).append(true).open(self.path(&format!("{name}.log")));
         let child = command.stderr(log.unwrap()).spawn().unwrap();
         assert!(self.nodes.insert(name.into(), child).is_none(), "{name} runs already");

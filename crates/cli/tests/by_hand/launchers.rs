@@ -86,6 +86,36 @@ fn a_machine_is_cordoned_for_as_long_as_its_health_check_fails() {
 }
 
 #[test]
+fn passing_checks_lift_the_cordon_of_a_launcher_that_has_ended() {
+    let mut cluster = Cluster::training();
+    cluster.launch("m", &["--health-every-s", "1", "--health-check", "echo >> passes"]);
+    eventually("it has passed often", || {
+        fs::read(cluster.path("passes")).ok().filter(|it| it.len() > 4)
+    });
+    fs::write(cluster.path("host.sh"), "until [ -e end ]; do sleep 0.1; done").unwrap();
+    let other = "launch --machine m --dir other --health-check false --health-every-s 1 --python /bin/sh host.sh";
+    cluster.spawn("other", &mut cluster.command(other));
+    cluster.until("it is cordoned", |it| it.hosts.iter().any(|it| it.is_cordoned));
+    fs::write(cluster.path("end"), "").unwrap();
+    cluster.kill(&["other"]);
+    cluster.until("it is back", |it| it.current && it.hosts.iter().all(|it| !it.is_cordoned));
+}
+
+#[test]
+fn a_host_that_crashes_as_it_starts_is_restarted_after_a_stop_too() {
+    let mut cluster = Cluster::training();
+    cluster.run("stop --wait");
+    cluster.kill(&COORDINATORS);
+    cluster.start(&COORDINATORS);
+    cluster.until("it is stopped", |it| it.state == State::Stopped);
+    fs::write(cluster.path("host.sh"), "echo >> starts; exit 1").unwrap();
+    cluster.spawn("m", &mut cluster.command("launch --machine m --dir m --python /bin/sh host.sh"));
+    eventually("it is restarted", || {
+        fs::read(cluster.path("starts")).ok().filter(|it| it.len() > 2)
+    });
+}
+
+#[test]
 fn a_machine_that_is_cordoned_and_drained_gets_no_slot_when_it_starts_again() {
     let mut cluster = Cluster::new();
     cluster.start(&["c0", "c1", "c2", "h0"]);

@@ -40,7 +40,8 @@ impl Leader {
                 .before_any_commit(run_state)
                 .or_else(|| self.end_round(run_state))
                 .or_else(|| self.while_the_round_lasts(run_state))
-                .or_else(|| self.observations.propose()),
+                .or_else(|| self.observations.propose())
+                .or_else(|| self.health_checks.propose(self.shared.context(run_state).view())),
         })
     }
 

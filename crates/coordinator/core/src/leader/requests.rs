@@ -2,8 +2,8 @@
 //! on the leader's next wake.
 
 use spareline_protocol::{
-    Command, CordonChange, Incarnation, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind,
-    Request, SectionReport, SumReport,
+    Command, Incarnation, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind, Request,
+    SectionReport, SumReport,
 };
 
 use super::{
@@ -201,13 +201,7 @@ impl Leader {
                 .host_named(&host)
                 .and_then(|host| check_drain(cx, host).map(|()| Entry::Drain(host))),
             Command::Cordon { name, change } => {
-                // Launchers repeat what their health checks say.
-                let is_news = match change {
-                    CordonChange::CheckFailed(_) => run_state.cordons().is_news(&name, true),
-                    CordonChange::CheckPassed => run_state.cordons().is_news(&name, false),
-                    CordonChange::Set(_) | CordonChange::Lift => true,
-                };
-                if !is_news {
+                if !self.health_checks.is_news(cx.now, run_state.cordons(), &name, &change) {
                     return cx.act(done);
                 }
                 run_state.check_cordon(&name, &change).map(|()| Entry::Cordon(name, change))

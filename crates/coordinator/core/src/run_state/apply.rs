@@ -117,6 +117,7 @@ impl RunState {
             Entry::Drain(host) => self.assignments.drain(host, false),
             Entry::ForceOut(host) => self.assignments.drain(host, true),
             Entry::Cordon(name, change) => self.change_cordon(&name, change),
+            Entry::GoneMachines(names) => self.note_gone_machines(names),
             Entry::Frames(frames) => self.annals.add_frames(frames),
             Entry::LastStep(step) => {
                 self.set_last_step(Some(step));

@@ -1,7 +1,7 @@
 //! The hosts, machines and domains that are to get no slot. They are listed by name, so a cordon
 //! outlasts restarts, and covers hosts that join later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::Step;
@@ -53,6 +53,9 @@ pub struct Cordon {
 pub struct Cordons {
     of_operators: BTreeMap<String, Cordon>,
     of_checks: BTreeMap<String, Cordon>,
+    /// These stay cordoned, but say nothing about the check any more.
+    #[serde(default)]
+    gone: BTreeSet<String>,
     is_check_at_fault: bool,
 }
 
@@ -73,6 +76,16 @@ impl Cordons {
     pub fn is_news(&self, machine: &str, has_failed: bool) -> bool {
         has_failed != self.of_checks.contains_key(machine)
             && !(has_failed && self.is_check_at_fault)
+    }
+
+    /// The machines whose health check has last failed, each with whether it is known to be gone.
+    pub fn failed_machines(&self) -> impl Iterator<Item = (&str, bool)> {
+        self.of_checks.keys().map(|it| (it.as_str(), self.gone.contains(it)))
+    }
+
+    pub(super) fn set_gone(&mut self, names: BTreeSet<String>, machines: usize) {
+        self.gone = names;
+        self.judge_check(machines);
     }
 
     pub(super) fn on(&self, scope: Scope, name: &str) -> Option<CordonedBy> {
@@ -100,8 +113,10 @@ impl Cordons {
 
     /// Returns whether the verdict has changed, as it may while machines still arrive.
     pub(super) fn judge_check(&mut self, machines: usize) -> bool {
-        let most = (machines / MACHINES_PER_FAILURE_MIN).clamp(1, FAILURES_MAX);
-        let is_at_fault = self.of_checks.len() > most;
+        self.gone.retain(|it| self.of_checks.contains_key(it));
+        let present = machines.saturating_sub(self.gone.len());
+        let most = (present / MACHINES_PER_FAILURE_MIN).clamp(1, FAILURES_MAX);
+        let is_at_fault = self.of_checks.len() - self.gone.len() > most;
         std::mem::replace(&mut self.is_check_at_fault, is_at_fault) != is_at_fault
     }
 }

@@ -1,5 +1,7 @@
 //! How operators and health checks change the cordons.
 
+use std::collections::BTreeSet;
+
 use spareline_protocol::{CordonChange, Refusal, is_valid_name, one_line};
 
 use super::{Cordon, CordonedBy, Cordons, RunState, Scope};
@@ -32,6 +34,12 @@ impl RunState {
         Ok(())
     }
 
+    pub(super) fn note_gone_machines(&mut self, names: BTreeSet<String>) {
+        let machines = self.assignments.machine_count();
+        self.assignments.cordons.set_gone(names, machines);
+        self.assignments.follow_cordons();
+    }
+
     pub(super) fn change_cordon(&mut self, name: &str, change: CordonChange) {
         let (after_step, machines) = (self.committed(), self.assignments.machine_count());
         let scope = self.assignments.scope_of(name);
@@ -46,7 +54,7 @@ impl RunState {
             CordonChange::CheckFailed(why) => {
                 set(CordonedBy::HealthCheck, Some(Scope::Machine), &why)
             }
-            CordonChange::CheckPassed => set(CordonedBy::HealthCheck, None, ""),
+            CordonChange::CheckPassed(_) => set(CordonedBy::HealthCheck, None, ""),
             CordonChange::Lift => {
                 set(CordonedBy::Operator, None, "");
                 set(CordonedBy::HealthCheck, None, "");

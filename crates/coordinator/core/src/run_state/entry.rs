@@ -74,6 +74,8 @@ pub enum Entry {
     ForceOut(HostId),
     /// Cordons the host, machine or domain of this name, or lifts its cordon.
     Cordon(String, spareline_protocol::CordonChange),
+    /// The machines that have failed their health check, and of whose hosts none is alive.
+    GoneMachines(std::collections::BTreeSet<String>),
     /// Where the trainers of evicted hosts were, by the numbers of those faults.
     Frames(std::collections::BTreeMap<u64, String>),
     /// The run stops cleanly after this step. Hosts that know it when they join say it in `Join`.

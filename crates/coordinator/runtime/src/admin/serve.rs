@@ -48,7 +48,7 @@ fn is_open_to_launchers(request: &AdminRequest) -> bool {
                     | ScriptEvaluated { .. }
                     | Epilogue { .. }
                     | HostsStarting
-                    | Cordon { change: CheckFailed(_) | CheckPassed, .. }
+                    | Cordon { change: CheckFailed(_) | CheckPassed(_), .. }
             )
         }
         _ => matches!(request, AdminRequest::Status(_)),

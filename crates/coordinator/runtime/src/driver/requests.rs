@@ -74,7 +74,7 @@ impl Driver {
                     issued.command,
                     Command::HostsStarting
                         | Command::Epilogue { news: Running(_), .. }
-                        | Command::Cordon { change: CheckFailed(_) | CheckPassed, .. }
+                        | Command::Cordon { change: CheckFailed(_) | CheckPassed(_), .. }
                 ) {
                     tracing::info!(command = ?issued.command, "an operator gave a command");
                 }

@@ -11,7 +11,7 @@ use super::scheduling::Scheduler;
 use crate::{
     leader::{View, hosts::copies::Copies},
     placement::Move,
-    run_state::Membership,
+    run_state::{Membership, Phase},
 };
 
 /// A search for a successor looks at every host, and there may be none for days.
@@ -74,7 +74,8 @@ impl Cordoned {
     fn successors(&self, scheduler: &Scheduler) -> Vec<Move> {
         let view = scheduler.view;
         let slots = Vec::from_iter(slots(view).skip(self.passed_over).take(SLOTS_PER_SEARCH_MAX));
-        if slots.is_empty() || view.is_paused() {
+        let is_held = view.run_state.phase() == Phase::Held && !view.run_state.is_suspended();
+        if slots.is_empty() || view.is_paused() && !is_held {
             return Vec::new();
         }
         let (occupancy, mut copies) = (scheduler.without_leaving_spares(), Copies::of(view));
