@@ -291,7 +291,7 @@ class Done:
         digest: int
         def __init__(
             self,
-            summary: tuple[float, float, int, int, bool, bool, bool],
+            summary: tuple[float, float, int, int, bool, bool],
             digest: int,
             loss: float | None,
             stop_asked_in: int | None,

@@ -106,10 +106,6 @@ pub struct Summary {
     /// False if the trainer knows that its kernels give the same result whenever a pass is repeated.
     #[serde(default)]
     pub may_be_noisy: bool,
-    /// Whether the trainer asks for the backend's all-reduce. It has seen its kernels give two results,
-    /// so no order of addition would let a replay compute the same sum.
-    #[serde(default)]
-    pub wants_backend: bool,
     /// Whether a repeated pass may get another `extras_hash` although its gradient is the same.
     #[serde(default)]
     pub extras_may_differ: bool,
@@ -137,7 +133,6 @@ impl std::iter::Sum for Summary {
             hash: all.hash.wrapping_add(piece.hash),
             extras_hash: all.extras_hash.wrapping_add(piece.extras_hash),
             may_be_noisy: all.may_be_noisy || piece.may_be_noisy,
-            wants_backend: all.wants_backend || piece.wants_backend,
             extras_may_differ: all.extras_may_differ || piece.extras_may_differ,
             samples: all.samples.saturating_add(piece.samples),
             divisor: all.divisor.max(piece.divisor),

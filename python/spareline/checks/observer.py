@@ -131,11 +131,6 @@ class Observer:
         """Whether a repeated warm-up pass has given another loss, other statistics or buffers."""
         return self._probes.extras_may_differ
 
-    @property
-    def has_seen_noise(self) -> bool:
-        """Whether two warm-up passes have in fact given two gradients."""
-        return self._probes.has_differed
-
     def before_answer(self, done: Done, step: int) -> None:
         """The host would blame the machine for any digest but that of the latest commit."""
         if isinstance(done, Done.Computed | Done.Digest) and self._known.digest is not None:

@@ -47,7 +47,7 @@ class Probes:
         self.edits = EditWatch({} if state.masters.gradients else self._trained)
         self._has_trained = False
         #: Whether two warm-up passes gave the very same gradient, or did not.
-        self._has_repeated = self.has_differed = False
+        self._has_repeated = False
         #: Some elements of each gradient, in the latest warm-up pass and in the first.
         self._latest = self.first = torch.empty(0, device="cpu")
         #: The same for what the latest warm-up pass has added to each buffer.
@@ -136,9 +136,8 @@ class Probes:
             # That may be set-up, which every host does in its first pass. Later ones must agree.
             yield from self.run_pass(Batch.OTHER)
             change = self.distance(samples[1], (yield from self.run_pass()))
-            self._has_repeated, self.has_differed = not change, bool(change)
+            self._has_repeated = not change
             return change if change > TOLERANCE else 0.0
-        self.has_differed = True
         # A counter or a slow average moves the gradient the same way each time. Noise does not.
         while len(samples) <= _STEADY_CHANGES:
             samples.append((yield from self.run_pass()))

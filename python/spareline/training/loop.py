@@ -324,10 +324,9 @@ class Loop:
             self.position.may_hold_garbage = True
             self._answer(Done.Failed())
             return True
-        wants_backend = checks.has_seen_noise and self.trainer.has_faster_all_reduce
         # No warm-up shows that a statistic repeats. It may be a coarse clock.
         extras_may_differ = checks.extras_may_differ or self.trainer.floats.metrics.has_stats
-        summary = *result.summary, extras_may_differ, wants_backend, checks.may_be_noisy
+        summary = *result.summary, extras_may_differ, checks.may_be_noisy
         done = Done.Computed(
             summary, result.digest, result.loss, feed.ended_in, feed.samples, result.divisor
         )

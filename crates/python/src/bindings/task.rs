@@ -132,9 +132,9 @@ pub enum Done {
     Rendezvous {},
     #[pyo3(constructor = (summary, digest, loss, stop_asked_in, samples = 0, divisor = 1.0))]
     Computed {
-        /// The squared norm, the sum and the hash of the gradient, `extras_hash`, `extras_may_differ`,
-        /// `wants_backend` and `may_be_noisy`.
-        summary: (f64, f64, u64, u64, bool, bool, bool),
+        /// The squared norm, the sum and the hash of the gradient, `extras_hash`, `extras_may_differ`
+        /// and `may_be_noisy`.
+        summary: (f64, f64, u64, u64, bool, bool),
         digest: u64,
         loss: Option<f32>,
         stop_asked_in: Option<u64>,
@@ -405,15 +405,8 @@ impl From<Done> for host::Done {
             Done::Digest { digest } => Self::Digest(Digest(digest)),
             Done::Rendezvous {} => Self::Rendezvous { after: Duration::ZERO },
             Done::Computed { summary, digest, loss, stop_asked_in, samples, divisor } => {
-                let (
-                    norm_squared,
-                    sum,
-                    hash,
-                    extras_hash,
-                    extras_may_differ,
-                    wants_backend,
-                    may_be_noisy,
-                ) = summary;
+                let (norm_squared, sum, hash, extras_hash, extras_may_differ, may_be_noisy) =
+                    summary;
                 let stop_asked_in = stop_asked_in.map(protocol::Step);
                 Self::Computed {
                     gradient: bytes::Bytes::new(),
@@ -423,7 +416,6 @@ impl From<Done> for host::Done {
                         hash,
                         extras_hash,
                         extras_may_differ,
-                        wants_backend,
                         may_be_noisy,
                         samples,
                         divisor,

@@ -616,8 +616,6 @@ impl World {
         let mut summary: Summary =
             floats.map(|sum| Summary { norm_squared: sum * sum, sum, ..Summary::default() }).sum();
         summary.may_be_noisy = may_be_noisy;
-        summary.wants_backend =
-            self.shape.own_exchange && self.shape.determinism == crate::Determinism::Never;
         if self.shape.determinism == crate::Determinism::Never {
             // The worst that a rank of a mixture of experts has shown in bfloat16.
             let wobble = |draw: u64| draw as f64 / 500.0 - 1.0;

@@ -263,7 +263,6 @@ mod tests {
             extras_hash: 0,
             may_be_noisy: false,
             divisor: 0.0,
-            wants_backend: false,
             extras_may_differ: false,
             samples: 0,
         })
