@@ -227,6 +227,11 @@ impl RunSpec {
         self.origin.as_ref().map_or(0, |origin| origin.updates)
     }
 
+    /// Like [`Self::validate`], for the configuration of a run that may by now have more `groups`.
+    pub fn validate_resized(&self, groups: Option<u32>) -> Result<(), Refusal> {
+        Self { groups: self.groups.max(groups.unwrap_or(0)), ..self.clone() }.validate()
+    }
+
     /// Refuses a run that could never start.
     pub fn validate(&self) -> Result<(), Refusal> {
         let Self { groups, hosts_per_group, hosts_per_domain, min_groups, .. } = *self;

@@ -1,6 +1,11 @@
 use std::net::SocketAddr;
 
-use spareline_coordinator::{Config, Server, admin::Client, status::Detail};
+use spareline_coordinator::{
+    Config, Server,
+    admin::Client,
+    resized_groups,
+    status::{Detail, Status},
+};
 use spareline_net::{Network, Role, Security};
 use spareline_node::StopSignals;
 use spareline_protocol::{Refusal, RunSpec};
@@ -68,6 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let credentials = cluster.credentials.as_deref();
     let mut config = Config {
         name: node.name,
+        resized_groups: resized_groups(&node.dir),
         dir: node.dir,
         spec_in_file: file.run.clone(),
         spec: spec.apply_to(file.run)?,
@@ -81,10 +87,14 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     runtime::block_on(async {
         if let Err(error) = from_store.apply(&mut config.spec, &config.dir).await {
             // Only a new run needs its origin to be found. A replacement gets it with the log.
-            if FromStore::is_remembered(&config.dir) || !has_run_begun(&config).await {
+            if FromStore::is_remembered(&config.dir) || run_of_others(&config).await.is_none() {
                 return Err(error);
             }
             tracing::info!("--from-store is ignored, since the other coordinators have the run");
+        }
+        if config.spec.min_groups > config.resized_groups.unwrap_or(config.spec.groups) {
+            let groups = run_of_others(&config).await.map(|it| it.groups);
+            config.resized_groups = groups.or(config.resized_groups);
         }
         let signals = StopSignals::listen()?;
         let (origin, dir) = (config.spec.origin.clone(), config.dir.clone());
@@ -96,14 +106,15 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     })
 }
 
-async fn has_run_begun(config: &Config) -> bool {
+/// What the other coordinators say of the run, if they answer and it has begun.
+async fn run_of_others(config: &Config) -> Option<Status> {
     let others = config.coordinators.iter().filter(|(name, _)| **name != config.name);
     let addresses = Vec::from_iter(others.map(|(_, address)| address.clone()));
     if addresses.is_empty() {
-        return false;
+        return None;
     }
     let client = Client::new(addresses, Network::new(&config.name, config.security.clone()));
-    client.status(Detail::Summary).await.is_ok_and(|it| it.run_id.is_some())
+    client.status(Detail::Summary).await.ok().filter(|it| it.run_id.is_some())
 }
 
 impl SpecFlags {

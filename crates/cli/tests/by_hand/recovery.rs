@@ -2,7 +2,12 @@ use std::fs;
 
 use spareline_coordinator::status::State;
 
-use crate::cluster::{COORDINATORS, Cluster};
+use crate::{
+    cluster::{COORDINATORS, Cluster},
+    command::eventually,
+};
+
+const HOSTS: [&str; 3] = ["h0", "h1", "h2"];
 
 #[test]
 fn a_coordinator_with_a_damaged_log_catches_up_and_counts_again() {
@@ -172,4 +177,42 @@ fn copy_logs(cluster: &Cluster, names: &[&str], from: &str, to: &str) {
     for name in names {
         fs::copy(cluster.path(name).join(from), cluster.path(name).join(to)).unwrap();
     }
+}
+
+#[test]
+fn a_grown_run_may_need_more_groups_than_it_began_with() {
+    let mut cluster = Cluster::training();
+    cluster.start(&["h3"]);
+    cluster.run("resize --groups 4 --wait");
+    cluster.kill(&["c2"]);
+    let refusal = cluster.refusal("coordinator --name c2 --dir c2 --min-groups 5");
+    assert!(refusal.contains("min_groups is 5, but groups = 4"), "{refusal}");
+    // One has lost its folder, and learns the size from the others.
+    fs::remove_dir_all(cluster.path("c2")).unwrap();
+    cluster.start_with("c2", "--min-groups 4");
+    for name in COORDINATORS {
+        eventually("it knows the size", || {
+            spareline_coordinator::resized_groups(&cluster.path(name))
+        });
+    }
+    eventually("c2 has caught up", || cluster.get("c2", "/readyz").filter(|it| it.0 == 200));
+    cluster.kill(&COORDINATORS);
+    COORDINATORS.into_iter().for_each(|name| cluster.start_with(name, "--min-groups 4"));
+    cluster.until("it needs four", |it| it.current && it.min_groups == 4);
+}
+
+#[test]
+fn hosts_may_start_long_before_a_stopped_runs_coordinators() {
+    let mut cluster = Cluster::training();
+    cluster.run("stop --wait");
+    let stopped = cluster.until("it has stopped", |it| it.state == State::Stopped);
+    HOSTS.into_iter().for_each(|name| assert_eq!(cluster.exit_code(name), Some(0)));
+    for name in COORDINATORS {
+        eventually("it knows of the end", || cluster.path(name).join("ended.json").metadata().ok());
+    }
+    cluster.kill(&COORDINATORS);
+    cluster.start(&HOSTS);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    cluster.start(&COORDINATORS);
+    cluster.until("it trains on", |it| it.step > stopped.step);
 }

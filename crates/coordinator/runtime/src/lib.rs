@@ -21,6 +21,7 @@ mod disk;
 mod driver;
 mod first_origin;
 pub mod first_term;
+mod grown;
 mod http;
 mod inbox;
 mod links;
@@ -35,6 +36,7 @@ mod upgrade;
 #[cfg(fuzzing)]
 pub use disk::Disk;
 pub use first_origin::first_origin;
+pub use grown::resized_groups;
 pub use place::{assume_former_place, check_place};
 pub use secured::check_secured;
 pub use server::{Config, Error, Server};

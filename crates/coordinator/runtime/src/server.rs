@@ -39,6 +39,8 @@ pub struct Config {
     /// The settings in the file that this coordinator was started with. Flags may have given the
     /// run others, but an operator who has that file still means this run.
     pub spec_in_file: Option<RunSpec>,
+    /// How many groups the run has now, if that may be more than `spec` says.
+    pub resized_groups: Option<u32>,
     /// Where each coordinator is reached, as `host:port` by name. This one is among them.
     pub coordinators: BTreeMap<String, String>,
     /// Where to listen, if not at this coordinator's own address.
@@ -80,7 +82,7 @@ pub struct Server {
 impl Server {
     /// The caller's runtime must have one thread, which the driver shares with the sockets' readers.
     pub async fn start(config: Config) -> Result<Self, Error> {
-        config.spec.validate()?;
+        config.spec.validate_resized(config.resized_groups)?;
         let (inbox, inputs) = mpsc::channel(INBOX_MAX);
         let peers = Arc::new(config.peers()?);
         let network = Network::new(&config.name, config.security.clone());

@@ -108,7 +108,11 @@ impl Args {
     }
 
     /// The flags, laid over the settings that the run had or would have by default.
-    pub(super) fn spec(&self, before: RunSpec) -> Result<RunSpec, Refusal> {
+    pub(super) fn spec(
+        &self,
+        before: RunSpec,
+        resized_groups: Option<u32>,
+    ) -> Result<RunSpec, Refusal> {
         let spec = RunSpec {
             name: self.run_name.clone().unwrap_or(before.name),
             groups: self.groups.unwrap_or(before.groups),
@@ -124,7 +128,7 @@ impl Args {
         };
         let spec = self.set.iter().try_fold(spec, |spec, pair| crate::config::set(spec, pair))?;
         let spec = crate::config::with_absolute_store(spec)?;
-        spec.validate()?;
+        spec.validate_resized(resized_groups)?;
         let hosts = spec.slot_count() as u64 + u64::from(self.spares(&spec, None));
         if hosts > HOSTS_MAX {
             let cause = format!("that would start {hosts} training processes on this machine");

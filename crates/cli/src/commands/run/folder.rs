@@ -11,7 +11,7 @@ use anyhow::Context;
 use serde_json::Value;
 use spareline_coordinator::{
     admin::{Span, write_steps},
-    assume_former_place, check_place, check_secured, check_upgrade, first_origin,
+    assume_former_place, check_place, check_secured, check_upgrade, first_origin, resized_groups,
 };
 use spareline_node::{
     local::{Listing, Port},
@@ -73,7 +73,9 @@ impl RunFolder {
         }
         let store = Some(path.join("store").to_string_lossy().into_owned());
         let fresh = RunSpec { groups: 2, store, ..RunSpec::default() };
-        let mut spec = args.spec(before.run.clone().unwrap_or(fresh))?;
+        let folders = before.coordinators.keys().map(|name| path.join("nodes").join(name));
+        let groups = folders.filter_map(|it| resized_groups(&it)).max();
+        let mut spec = args.spec(before.run.clone().unwrap_or(fresh), groups)?;
         match &before.run {
             Some(earlier) => {
                 check_same_run(earlier, &spec)?;

@@ -80,6 +80,7 @@ pub struct Driver {
     record_task: Option<((Option<bool>, usize), Instant)>,
     /// The ending that the folder has the time of.
     known_ending: Option<LogId>,
+    known_groups: Option<u32>,
     /// See [`crate::status::Status::first_term`].
     first_term: Option<u64>,
     /// Set from a SIGTERM until this coordinator begins to stop.
@@ -143,6 +144,7 @@ impl Driver {
             startup: Startup::default(),
             record_task: None,
             known_ending: None,
+            known_groups: None,
             first_term: None,
             departure: None,
             hand_over_by: None,
@@ -198,6 +200,7 @@ impl Driver {
             }
             self.update_run_record().await;
             self.remember_ending();
+            self.remember_groups();
             self.remember_first_term();
             self.log_wait();
             self.serve_admin_handler();
@@ -222,6 +225,15 @@ impl Driver {
             let replica = instance.coordinator.replica().status();
             self.first_term = replica.leader.map(|_| replica.term);
             self.first_term.into_iter().for_each(|term| first_term::note(&self.dir, term));
+        }
+    }
+
+    fn remember_groups(&mut self) {
+        let spec = self.run_state().map(RunState::spec);
+        if let Some(groups) = spec.and_then(|it| it.resized_from.and(Some(it.groups)))
+            && self.known_groups.replace(groups) != Some(groups)
+        {
+            crate::grown::write(&self.dir, groups);
         }
     }
 
