@@ -10,4 +10,4 @@ Ids: 9c8-K17, 9c8-K18, 9c8-C8. Found by the audit of the known issues and of the
 
 **Tests.** `a_new_run_uses_the_backends_sum_only_if_it_is_told_to` and `a_slow_sampled_step_puts_the_next_sample_off_by_at_most_2000_steps`.
 
-**Cost.** Samples take 0.2% of a run and not 0.1%, and more where one really costs over four steps. On noisy GPUs each worker connects to all groups, and [the exchange does more work](../two-reductions.md). That was not measured again, and the planner's inputs still assume the former defaults.
+**Cost.** Samples take 0.2% of a run and not 0.1%, and more where one really costs over four steps. On noisy GPUs each worker connects to all groups, and [the exchange does more work](../two-reductions.md). That was not measured again. With the checksums of 9c8-K15, the planner has 44 ms more in each step, and its projection falls from 90.0% to 89.3%.

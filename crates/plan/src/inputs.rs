@@ -80,7 +80,7 @@ const ROWS: &[Row] = rows! {
     overhead.host_s: Measured, Some([0.0, 0.065]), "the worst of three runs on a fake GPU";
     overhead.report_s: Assumed, Some([0.0005, 0.01]), "a small all-gather among 48 hosts";
     overhead.slower_exchange_fraction: Measured, Some([0.0, 0.3]), "Gloo, on a full link";
-    overhead.device_gradients: Measured, Some([13.3, 24.4]), "counted, for the backend's reduction";
+    overhead.device_gradients: Measured, Some([17.4, 24.4]), "counted, for the ordered reduction";
     overhead.commit_s: Measured, Some([0.007, 0.07]), "real leads and scripted hosts on one VM";
     overhead.checks_s: Measured, None, "the default sample_share";
     costs.silence_s: Measured, None, "the leader's rule on a quiet cluster";

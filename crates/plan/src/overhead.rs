@@ -5,7 +5,7 @@
 //! | Key in `[overhead]` | How it is derived |
 //! |---|---|
 //! | `exchange_s` | The gradient is on links of `link_gbit` for `slower_exchange_fraction` longer than in plain PyTorch. What the last of the `microbatches` does not hide counts, and so does `report_s`. |
-//! | `device_s` | `device_gradients` times the gradient's size, at `memory_gb_s`. |
+//! | `device_s` | `device_gradients` times the gradient's size, and its checksums: one for each of the `microbatches`, and one more. All at `memory_gb_s`. |
 //! | `stored_sum_s` | A machine writes its share of three copies of the sum at `disk_gb_s`. By default two of them are written before the commit, and with `stored_sums = "sync"` all three. Only the last micro-batch's backward pass hides that. With `"trailing"` a whole step does. |
 
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,8 @@ pub struct Overhead {
     pub report_s: f64,
     /// How much longer than plain PyTorch's all-reduce the gradient is on the links.
     pub slower_exchange_fraction: f64,
-    /// The device memory that a step moves beyond plain PyTorch's, in gradients.
+    /// The device memory that a step moves beyond plain PyTorch's, in gradients. The checksums of
+    /// the backward passes come on top.
     pub device_gradients: f64,
     /// The wait for the exchange, beyond plain PyTorch's. It is derived unless it is set.
     pub exchange_s: Option<f64>,
@@ -39,10 +40,10 @@ impl Default for Overhead {
         Self {
             host_s: 0.026,
             commit_s: 0.012,
-            checks_s: 0.005,
+            checks_s: 0.01,
             report_s: 0.002,
             slower_exchange_fraction: 0.15,
-            device_gradients: 16.5,
+            device_gradients: 24.4,
             exchange_s: None,
             device_s: None,
             stored_sum_s: None,

@@ -60,7 +60,8 @@ impl Plan {
         let plain_s = self.all_reduce_s();
         let slower_s =
             exposed(plain_s * (1.0 + overhead.slower_exchange_fraction)) - exposed(plain_s);
-        let moved_gb = overhead.device_gradients * cluster.gradient_gb();
+        let checksums = f64::from(cluster.microbatches) + 1.0;
+        let moved_gb = (overhead.device_gradients + checksums) * cluster.gradient_gb();
         let write_s = self.sums_per_machine_gb() / cluster.disk_gb_s;
         let stored_sum_s = match cluster.stored_sums {
             StoredSumsMode::Sync => exposed(write_s),
