@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Change, Settlement};
-use spareline_protocol::{GroupId, Step};
+use spareline_protocol::{GroupId, NeedsGroup, Step};
 use spareline_sim::{Disk, Fault, Node, Script, Shape, World};
 
 use crate::staging::{FOR_GOOD, at_step, holder};
@@ -191,4 +191,22 @@ fn a_spare_replaces_a_hung_owner_whose_step_has_been_handed_over() {
     assert_eq!(commit_within(&mut world, 29), (vec![0, 1], true));
     let is_whole = |it: &World| it.run_state().unwrap().participants().len() == 3;
     assert_eq!(world.run_until(Duration::from_secs(10), is_whole), Ok(true));
+}
+
+#[test]
+fn a_spare_that_comes_after_the_repeat_still_replaces_the_hung_owner() {
+    for needs_group in [None, Some(NeedsGroup::ToUpdate)] {
+        let shape = Shape { needs_group, ..Shape::plain(3, 2) };
+        let slots = Vec::from_iter(shape.spec.slots());
+        let mut world = evaluating_in(shape, |it| it.has_barrier = true);
+        let holders = Vec::from_iter(slots.into_iter().filter_map(|it| world.holder(it)));
+        for node in world.host_nodes().filter(|it| !holders.contains(it)) {
+            let crash = Fault::Crash { node, disk: Disk::Kept, loses_power: false };
+            world.inflict(crash, Duration::from_secs(60));
+        }
+        world.inflict(Fault::Hang { node: holder(&world, "g0r0"), is_deaf: false }, FOR_GOOD);
+        assert_eq!(commit_within(&mut world, 29), (vec![0, 1], true));
+        let is_whole = |it: &World| it.run_state().unwrap().participants().len() == 3;
+        assert_eq!(world.run_until(Duration::from_secs(60), is_whole), Ok(true), "{needs_group:?}");
+    }
 }

@@ -204,8 +204,8 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
         HostPhase::Update if was_late(host) && !has_left_late_pass(host) => {
             Deadline::new(view, host, None, view.heartbeat_timeout)
         }
-        // Another group does this work now, so it is not worth the rest of `user_code_s`.
-        HostPhase::UserCode if was_late(host) && owed::is_handed_to_other(view, host) => {
+        // Another group does this work or has done it, so it is not worth the rest of `user_code_s`.
+        HostPhase::UserCode if was_late(host) && !owed::is_counted_on(view, host) => {
             Deadline { limit: view.timeouts().late_max, ..Deadline::new(view, host, None, stall) }
         }
         HostPhase::Resync if is_cut_off(view, host) => {
