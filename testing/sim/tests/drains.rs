@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Change, HostRecord, Role, Tier};
-use spareline_protocol::{Command, NeedsGroup, PlanChange, Step, StoredSumsMode};
+use spareline_protocol::{Command, GroupId, NeedsGroup, PlanChange, Step, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
 
 use crate::staging;
@@ -430,5 +430,20 @@ fn a_quarter_of_the_groups_leaves_on_30_s_of_notice_and_no_step_is_redone() {
         assert_eq!(world.run_until(secs(60), |it| it.committed().0 > step.0 + 2), Ok(true));
         let fault = world.take_changes().into_iter().find(|it| matches!(it, Change::Fault { .. }));
         assert!(fault.is_none(), "{spares_per_domain}, {warm_s} s, {pass_s} s: {fault:?}");
+    }
+}
+
+#[test]
+fn a_host_that_is_drained_in_a_long_pass_is_not_killed_as_hung() {
+    for nth in 0..5 {
+        let mut shape = Shape::plain(3, 1);
+        (shape.spec.min_groups, shape.spec.stored_sums) = (1, StoredSumsMode::Off);
+        let mut world = staging::at_step(shape, nth, 6);
+        let node = staging::holder(&world, "g1r0");
+        world.lengthen(GroupId(1), 1, SECOND * 15);
+        assert_eq!(world.run_for(SECOND * 8), Ok(()));
+        world.inflict(Fault::Drain(node), Duration::ZERO);
+        assert_eq!(world.run_for(SECOND * 6), Ok(()));
+        assert!(world.take_changes().iter().any(|it| matches!(it, Change::Dismissed(_))));
     }
 }

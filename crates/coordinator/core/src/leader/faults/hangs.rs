@@ -98,8 +98,15 @@ pub(super) fn restart_hung_hosts(cx: &mut Context) {
             && !view.participates(host)
             && view.session(host).report.activity.phase == HostPhase::Compute
     };
-    // Its trainer would never get to exit, and would keep its machine from being drained.
-    let is_drained = |host| view.is_dismissed(host) && view.is_leaving(host) && view.is_alive(host);
+    // Its trainer would never get to exit, and would keep its machine from being drained. A pass
+    // that is only late gets the time to end that it would have had in its slot.
+    let may_end = |host| {
+        let Activity { phase, cancelled_for, .. } = view.session(host).report.activity;
+        phase == HostPhase::Compute && cancelled_for <= Some(view.timeouts().late_max)
+    };
+    let is_drained = |host| {
+        view.is_dismissed(host) && view.is_leaving(host) && view.is_alive(host) && !may_end(host)
+    };
     let hung = view.all_speakers().filter(|&it| {
         waits && view.must_restart(it)
             || view.hangs_in_a_pass(it) && (is_spare(it) || is_left_out(it))
