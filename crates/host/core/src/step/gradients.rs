@@ -22,8 +22,10 @@ pub struct Gradients {
     /// What the vote says of those. The step's loss is the mean of the votes'.
     pub loss: Option<f32>,
     pub stop_asked_in: Option<Step>,
-    /// The time from `requested_at` until the host first had all of its gradients.
+    /// How long the host has needed for all of its gradients.
     pub took: Option<Duration>,
+    /// The part of that which came before `requested_at`, if the host was then given a further batch.
+    pub took_before: Duration,
     /// The previous step's update waits for a snapshot, and how long that has delayed this step.
     waits_for_snapshot: bool,
     pub snapshot_delay: Duration,
@@ -44,6 +46,7 @@ impl Gradients {
             loss: None,
             stop_asked_in: None,
             took: None,
+            took_before: Duration::ZERO,
             waits_for_snapshot: false,
             snapshot_delay: Duration::ZERO,
             excused: Duration::ZERO,

@@ -172,11 +172,13 @@ impl CurrentStep {
     pub fn update_gradients(&mut self, now: Now, view: &ClusterView) {
         let is_needed = view.is_participant() || view.is_paused();
         self.gradients.take_if(|it| Some(it.passes.id) != view.pass_id() || !is_needed);
-        // A group that has had all that it needed may be given a further part.
-        if let Some(it) =
-            self.gradients.as_mut().filter(|it| it.took.is_some() && !it.is_complete(view))
+        // A group that has had all that it needed may be given a further part. Its clock then goes on,
+        // since the leader takes a vote's time for that of all parts.
+        if let Some(it) = self.gradients.as_mut()
+            && let Some(took) = it.took
+            && !it.is_complete(view)
         {
-            (it.took, it.requested_at) = (None, now);
+            (it.took, it.took_before, it.requested_at) = (None, took, now);
         }
         if self.gradients.is_none() && view.is_participant() {
             self.gradients = view.pass_id().map(|pass| Gradients::new(now, pass));
@@ -243,7 +245,9 @@ impl CurrentStep {
         if attempt.stage() != Stage::Computing || !gradients.is_complete(view) {
             return Ok(());
         }
-        gradients.took.get_or_insert(now.saturating_sub(gradients.requested_at));
+        gradients
+            .took
+            .get_or_insert(gradients.took_before + now.saturating_sub(gradients.requested_at));
         gradients.weigh_losses(view);
         if !view.round.is_only_for_checks && gradients.next_pass(view).is_none() {
             attempt.send(now, gradients.for_round(view), out);
