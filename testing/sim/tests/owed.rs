@@ -210,3 +210,15 @@ fn a_spare_that_comes_after_the_repeat_still_replaces_the_hung_owner() {
         assert_eq!(world.run_until(Duration::from_secs(60), is_whole), Ok(true), "{needs_group:?}");
     }
 }
+
+#[test]
+fn the_wait_for_the_owner_makes_no_group_look_slow() {
+    for follow_up_time in [105, 110, 115, 120].map(Duration::from_millis) {
+        let script =
+            Some(Script { every: 1, follow_up_time, is_declared: true, has_barrier: true });
+        let compute_time = Duration::from_millis(170);
+        let mut shape = Shape { script, own_exchange: true, compute_time, ..Shape::plain(6, 1) };
+        shape.spec.min_groups = 1;
+        assert_eq!(at_step(shape, 0, 30).counts().fences, 0);
+    }
+}

@@ -109,8 +109,9 @@ impl Host {
     fn review_step(&mut self, now: Now) {
         if self.follow_ups.holds_back(&self.view) {
             self.step.drop_gradients();
+        } else {
+            self.step.update_gradients(now, &self.view);
         }
-        self.step.update_gradients(now, &self.view);
         if self.slice.verified().is_some() {
             let is_behind = !self.slice.is_current(&self.view);
             self.step.set_waiting_for_snapshot(now, is_behind && self.snapshots.is_copying());
