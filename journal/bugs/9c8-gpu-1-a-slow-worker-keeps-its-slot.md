@@ -12,4 +12,7 @@ Ids: 9c8-gpu-1. Found by the tests on the fake GPU.
 
 **Cost.** None.
 
-**Attack.** An independent reader agreed that the old delay was wrong under load. The new one is larger on an idle machine too, and the test failed once when other load began in mid-test and stretched the steps from 1 s to 14 s. The delay that the slow GPU causes in the exchange counts as the usual step, which raises its limit. That is open.
+**Attack.** An independent reader agreed that the old delay was wrong under load. The new one is larger on an idle machine too, and the test failed once when other load began in mid-test and stretched the steps from 1 s to 14 s. The delay that the slow GPU causes in the exchange counts as the usual step, which raises its limit.
+
+**The second fix.** The usual step is a median of nine, so it jumped at the fifth slow step, which is the one that would evict. A streak now keeps what a step took beyond its pass when the streak began.
+`a_slow_host_that_also_delays_the_rest_of_the_step_does_not_raise_its_own_limit` failed before that. It delays a sync in the simulator, and no GPU's exchange. A host that is slow from a run's first step on has no such earlier time.

@@ -175,3 +175,14 @@ fn a_resize_may_remove_a_group_just_as_it_is_evicted_for_slowness() {
         assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() >= Step(step + 3)), Ok(true));
     }
 }
+
+#[test]
+fn a_slow_host_that_also_delays_the_rest_of_the_step_does_not_raise_its_own_limit() {
+    let [compute_time, sum_sync_time] = [200, 100].map(Duration::from_millis);
+    let mut shape = Shape { compute_time, sum_sync_time, ..Shape::plain(2, 1) };
+    (shape.spec.min_groups, shape.spec.stored_sums) = (1, StoredSumsMode::Sync);
+    let mut world = at_step(shape, 0, 12);
+    let node = holder(&world, "g1r0");
+    world.inflict(Fault::Slow(node, 3), FOR_GOOD);
+    assert_eq!(world.run_until(MINUTE / 4, |it| holder(it, "g1r0") != node), Ok(true));
+}

@@ -36,6 +36,8 @@ struct Streak {
     /// The streak ends when the group is evicted, or any of its hosts is replaced.
     group_version: u64,
     steps: u32,
+    /// How much longer than a pass a step was before the streak. The group may lengthen that too.
+    rest: Duration,
     slowest: Slot,
     evidence: Evidence,
 }
@@ -57,24 +59,29 @@ impl Stragglers {
         timing.slowest.push(longest);
         timing.spread.push(longest - peers_took);
 
-        // Leaving out one of n groups pays once it stretches the step by more than 1/(n-1).
-        let step = timing.step.get().saturating_sub(timing.spread.get()).max(peers_took);
-        let pays_from = step / (groups.len() as u32 - 1).max(1);
+        let usual_rest = timing.step.get().saturating_sub(timing.spread.get() + peers_took);
         // Machines keep their pace from one step to the next, so what changes is the batches' length.
         let change =
             |&(slot, took): &(Slot, Duration)| Some(self.passes.get(&slot.group)?.abs_diff(took));
         let unevenness = median(groups.iter().filter_map(change)).unwrap_or_default() * 2;
         let least = Timeouts::STRAGGLER_MIN.max(unevenness);
         let usual = peers_took + run_state.unevenness(peers_took);
-        let limit = usual + pays_from.max(peers_took / 4).max(least);
+        // Leaving out one of n groups pays once it stretches the step by more than 1/(n-1).
+        let others = (groups.len() as u32 - 1).max(1);
+        let limit = |step: Duration| usual + (step / others).max(peers_took / 4).max(least);
         // All wait for a stand-in, however fast its link is.
         let senders = run_state.spec().ranks().filter_map(|it| votes.laggard(it));
         let senders: Vec<_> = senders.filter(|it| passes(it.0.group) == 1).collect();
         let earlier = std::mem::take(self).streaks;
+        let step = peers_took + earlier.values().map(|it| it.rest).fold(usual_rest, Ord::min);
         let spec = run_state.spec();
         self.whole_batches = (spec.global_batch == GlobalBatch::Constant).then_some(spec.groups);
         for (slot, computed) in groups {
             self.passes.insert(slot.group, computed);
+            let group_version = run_state.assignments().group_version(slot.group);
+            let streak = earlier.get(&slot.group).filter(|it| it.group_version == group_version);
+            let rest = streak.map_or(usual_rest, |it| it.rest);
+            let limit = limit(peers_took + rest.min(usual_rest));
             // A slow link delays the step as a slow processor does, but only receivers can see it.
             let sent = senders.iter().filter(|(sender, _)| sender.group == slot.group);
             let sent = sent.map(|&(sender, lag)| (sender, peers_took + lag));
@@ -83,12 +90,13 @@ impl Stragglers {
             let slowest = if computed > limit { slot } else { last_sent.0 };
             let took = computed.max(last_sent.1);
             self.step_times.insert(slot.group, step + took.saturating_sub(peers_took));
-            let group_version = run_state.assignments().group_version(slot.group);
-            let streak = earlier.get(&slot.group).filter(|it| it.group_version == group_version);
             let steps = 1 + streak.map_or(0, |streak| streak.steps);
             if took > limit {
                 let evidence = Evidence::Straggler { steps, took, limit, peers_took };
-                self.streaks.insert(slot.group, Streak { group_version, steps, slowest, evidence });
+                // The first steps of a run show no usual time to hold on to.
+                let rest = timing.step.largest().map_or(Duration::MAX, |_| rest);
+                self.streaks
+                    .insert(slot.group, Streak { group_version, steps, rest, slowest, evidence });
             }
         }
     }
