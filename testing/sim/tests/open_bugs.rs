@@ -152,28 +152,6 @@ fn a_new_leader_does_not_prolong_the_wait_before_a_rollback() {
     }
 }
 
-/// The members cannot reach the leader by themselves before the step has waited too long for them.
-#[test]
-#[should_panic(expected = "deaf-lead")]
-fn a_lead_that_stops_receiving_gets_no_member_blamed() {
-    for tenths in 0..10 {
-        let mut shape = Shape { has_collectives: true, ..Shape::plain(4, 4) };
-        shape.spec.relays = Some(true);
-        let mut world = at_step(shape, 0, 4);
-        assert_eq!(world.run_for(secs(1) / 10 * tenths), Ok(()));
-        let lead = holder(&world, "g1r0");
-        let from = world.nodes().filter(|&it| it != lead).collect();
-        world.inflict(
-            Fault::Cut { from, to: vec![lead], is_one_way: true, severs: false },
-            FOR_GOOD,
-        );
-        train(&mut world, 5);
-        let blames_member =
-            |it: &Change| matches!(it, Change::Fault { slot: Some(slot), .. } if slot.rank.0 > 0);
-        assert!(!world.take_changes().iter().any(blames_member), "deaf-lead");
-    }
-}
-
 /// Only a second pass shows an error that keeps the norm, and most steps have none.
 #[test]
 #[should_panic(expected = "9c8-K18")]

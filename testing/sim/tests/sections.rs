@@ -194,3 +194,24 @@ fn a_new_leader_commits_no_step_before_it_has_heard_of_its_sum() {
         assert!(world.run_state().unwrap().stored_sums().get(Step(5)).is_some(), "seed {seed}");
     }
 }
+
+/// The members cannot reach the leader by themselves before the step has waited too long for them.
+#[test]
+fn a_lead_that_stops_receiving_gets_no_member_blamed() {
+    for tenths in 0..10 {
+        let mut shape = Shape { has_collectives: true, ..Shape::plain(4, 4) };
+        shape.spec.relays = Some(true);
+        let mut world = at_step(shape, 0, 4);
+        assert_eq!(world.run_for(STEP / 10 * tenths), Ok(()));
+        let lead = holder(&world, "g1r0");
+        let from = world.nodes().filter(|&it| it != lead).collect();
+        world.inflict(
+            Fault::Cut { from, to: vec![lead], is_one_way: true, severs: false },
+            FOR_GOOD,
+        );
+        assert_commits(&mut world, 5, STEP * 5);
+        let blames_member =
+            |it: &Change| matches!(it, Change::Fault { slot: Some(slot), .. } if slot.rank.0 > 0);
+        assert!(!world.take_changes().iter().any(blames_member), "{tenths}");
+    }
+}

@@ -211,10 +211,28 @@ impl<'a> View<'a> {
         let assignments = self.run_state.assignments();
         let relay = self.session(host).relayed.then(|| self.run_state.relay_of(host)).flatten();
         relay.is_some_and(|relay| {
-            let is_silent = self.silent_for(relay) > self.run_state.spec().heartbeat() * 3 / 2;
-            (is_silent || self.session(relay).report.deaf)
-                && assignments.host(relay).machine != assignments.host(host).machine
+            assignments.host(relay).machine != assignments.host(host).machine
+                && (self.has_missed_a_heartbeat(relay)
+                    || self.session(relay).report.deaf
+                    || self.may_be_deaf(relay, host))
         })
+    }
+
+    fn has_missed_a_heartbeat(&self, host: HostId) -> bool {
+        self.silent_for(host) > self.run_state.spec().heartbeat() * 3 / 2
+    }
+
+    /// Whether the relay has just stopped hearing both this member and one on a third machine. It needs a
+    /// heartbeat timeout to notice that it hears nothing.
+    fn may_be_deaf(&self, relay: HostId, member: HostId) -> bool {
+        let machine = |host| self.run_state.assignments().host(host).machine;
+        let mut group = self.group(relay).into_iter().flat_map(|it| self.members(it));
+        self.silent_for(member) < self.heartbeat_timeout * 2
+            && group.any(|it| {
+                ![machine(relay), machine(member)].contains(&machine(it))
+                    && self.session(it).link == self.session(relay).link
+                    && self.has_missed_a_heartbeat(it)
+            })
     }
 
     /// Whether the host's session goes through a relay that has been replaced since. If that one hears
