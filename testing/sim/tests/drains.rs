@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Change, HostRecord, Role, Tier};
 use spareline_protocol::{Command, GroupId, NeedsGroup, PlanChange, Step, StoredSumsMode};
-use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
+use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Script, Shape, World};
 
 use crate::staging;
 
@@ -445,5 +445,27 @@ fn a_host_that_is_drained_in_a_long_pass_is_not_killed_as_hung() {
         world.inflict(Fault::Drain(node), Duration::ZERO);
         assert_eq!(world.run_for(SECOND * 6), Ok(()));
         assert!(world.take_changes().iter().any(|it| matches!(it, Change::Dismissed(_))));
+    }
+}
+
+/// An evaluation is no failure, so it leaves the step its time to check the replacement.
+#[test]
+fn an_evaluation_before_a_replacements_first_step_does_not_keep_its_group_out() {
+    for step in [2, 3] {
+        let script =
+            Script { every: 4, follow_up_time: SECOND * 9, is_declared: true, has_barrier: true };
+        let mut shape = Shape {
+            script: Some(script),
+            own_exchange: true,
+            compute_time: SECOND * 18,
+            ..Shape::plain(3, 1)
+        };
+        shape.spec.min_groups = 1;
+        let mut world = staging::at_step(shape, 0, step);
+        world.inflict(Fault::Drain(staging::holder(&world, "g1r0")), Duration::ZERO);
+        assert_eq!(world.run_until(LIMIT, |it| it.committed() >= Step(6)), Ok(true));
+        let lacks_one =
+            |it: &Change| matches!(it, Change::Committed { groups, .. } if groups.len() < 3);
+        assert!(!world.take_changes().iter().any(lacks_one), "{step}");
     }
 }

@@ -125,6 +125,15 @@ pub(super) fn observe(cx: &mut Context) {
     if view.is_paused() && !Copies::of(view).has_every_rank() || view.puts_off_an_update() {
         cx.hosts.timing.lacked_copy_at = cx.now;
     }
+    let view = cx.view();
+    let progressed_at = view.working_speakers().filter_map(|(_, host)| {
+        let activity = view.session(host).report.activity;
+        (activity.phase == HostPhase::UserCode)
+            .then(|| view.heard_at(host).saturating_sub(activity.elapsed))
+    });
+    if let Some(at) = progressed_at.max() {
+        cx.hosts.timing.note_evaluation(at);
+    }
     // A wait for a disk or for a checker says nothing about exchanges.
     let view = cx.view();
     let is_checking = !cx.run_state.reviews().checks.is_empty()

@@ -47,7 +47,7 @@ impl Budget {
         Self { elapsed: Duration::ZERO, ..self }
     }
 
-    /// A long batch is no failure, so its pass spends nothing.
+    /// A long batch is no failure, and nor is an evaluation before it, so their time spends nothing.
     pub fn after_pass(self, pass: Duration) -> Self {
         Self { usual: self.usual.max(pass), ..self }
     }
@@ -75,7 +75,7 @@ impl View<'_> {
 
     pub(crate) fn affords_another_pass(&self) -> bool {
         let pass = self.longest_pass();
-        self.budget().after_pass(pass).affords_passes(pass)
+        self.budget().after_pass(self.timing().evaluation + pass).affords_passes(pass)
     }
 
     /// How much longer a late host may be waited for, if the step has `spent` this on it already. The

@@ -103,6 +103,8 @@ pub(crate) struct TimingStats {
     pub lacked_copy_at: Now,
     /// How often the step in flight was started again with the same groups, other than by a review.
     pub redos: u32,
+    /// For how long from that step's beginning the script's own code has made progress, in its first round.
+    pub evaluation: Duration,
     /// How often groups were admitted in the middle of that step.
     pub admissions: u32,
     /// How long each group took over its own batch of that step, noted before the first check.
@@ -162,6 +164,7 @@ impl TimingStats {
     pub fn begin_step(&mut self, now: Now) {
         (self.step_began_at, self.round_began_at, self.redos, self.admissions) = (now, now, 0, 0);
         (self.standstill, self.exchange) = (Duration::ZERO, Duration::ZERO);
+        self.evaluation = Duration::ZERO;
         self.own_passes.clear();
         self.evaluated = (Duration::ZERO, now);
     }
@@ -174,6 +177,13 @@ impl TimingStats {
 
     pub fn evaluated(&self) -> Duration {
         self.evaluated.0
+    }
+
+    /// Records progress of the script's own code. In a later round, that makes up for a failure.
+    pub fn note_evaluation(&mut self, progressed_at: Now) {
+        if self.round_began_at == self.step_began_at {
+            self.evaluation = self.evaluation.max(progressed_at.saturating_sub(self.step_began_at));
+        }
     }
 
     /// Records that the exchange has gone on for this long after the last pass.
