@@ -125,3 +125,39 @@ def test_a_sparse_gradient_may_change_only_its_form(edit, is_clipped: bool):
 def test_an_edit_that_keeps_the_norm_is_refused():
     model = zeros()
     check(model, lambda _: (model(INPUTS).backward(), model.weight.grad.data.abs_()), None)
+
+
+@pytest.mark.parametrize("clipped_in", [None, 1])
+def test_each_of_two_blocks_may_put_back_a_copy(clipped_in: int | None):
+    def backward(run: spareline.Run) -> None:
+        for turn in range(2):
+            model(INPUTS).backward()
+            saved = model.weight.grad.clone()
+            model(INPUTS).backward()
+            with run.scaling_gradients():
+                model.weight.grad = model.weight.grad.clamp(-9, 9) if turn == clipped_in else saved
+
+    check(model := zeros(), backward, 2 * INPUTS if clipped_in is None else None)
+
+
+def test_a_for_loop_may_assert_that_its_gradient_is_small():
+    run = spareline.Run(model := zeros(), torch.optim.SGD(model.parameters(), 1))
+    for inputs in run.batches(lambda _: INPUTS, steps=2):
+        model(inputs).backward()
+        with run.scaling_gradients():
+            assert model.weight.grad.div_(2).norm() < 10
+        run.step()
+    assert model.weight.flatten().equal(-INPUTS)
+
+
+@pytest.mark.parametrize("limit", [torch.inf, 100])
+def test_the_warmup_does_not_make_float16_overflow(limit: float):
+    masters = spareline.MasterWeights(model := zeros().half())
+    masters.add("weight", torch.zeros(1, 4), buffer := torch.zeros(1, 4))
+    spareline.host_local("buffer")
+    run = spareline.Run(masters, torch.optim.SGD(masters.parameters(), 0.5))
+    with pytest.raises(spareline.BadInputError, match="linear") if limit == 100 else nullcontext():
+        for inputs in run.batches(lambda _: INPUTS.half(), steps=2):
+            assert buffer.copy_(*torch.autograd.grad(model(inputs), model.weight)).isfinite().all()
+            buffer.clamp_(-limit, limit)
+            run.step()

@@ -6,11 +6,13 @@ enters such code, and shrinks it by the same power of two where it leaves. Linea
 it gave before, whereas clipping leaves next to nothing.
 
 The code may also add something that was not enlarged, which is as right before the average as after
-it. That part shrinks away too, so a pass with the factor -1 measures it.
+it. That part shrinks away too, so a pass with the factor -1 measures it. A copy that goes through
+several blocks shrinks in each, so a finding counts only if one block alone shows it too.
 
 All ranks of a group run these passes together, so each decision rests on what `gather` returns.
 """
 
+import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from functools import partial
@@ -48,7 +50,10 @@ def check_linearity(probes: Probes, state: State, sharding: "Sharding | None") -
     has_derived = bool(state.masters.gradients and state.masters.derived)
     ours = probes.edits.has_seen_a_block, has_derived, probes.edits.has_unseen_gradient()
     for (way, where), *are_used in zip(ways, *probes.gather(ours), strict=True):
-        if any(are_used) and (name := (yield from test.find_clipped(way))):
+        name = (yield from test.find_clipped(way)) if any(are_used) else None
+        if name and way == test.in_blocks:
+            name = yield from test.find_clipping_block(name)
+        if name:
             Check.GRADIENT_EDITS.refuse(
                 f"the loop changes the gradient of `{name}` {where}, in a way that is not linear. "
                 "That is one group's gradient, whereas under DistributedDataParallel it would "
@@ -70,18 +75,45 @@ class _Test:
         #: By how much the gradient is still enlarged at the end of the pass. It is NaN if the pass
         #: can show nothing.
         self._left_over = 1.0
+        #: How many blocks the latest pass has opened.
+        self._blocks = 0
+        #: The sum of the norms of the float16 gradients that it was to enlarge.
+        self._float16_norms = 0.0
+
+    def find_clipping_block(self, suspect: str) -> Passes[str | None]:
+        """Follows `find_clipped` for all blocks at once, which has named the `suspect`."""
+        if (blocks := max(self._probes.gather(self._blocks))) == 1:
+            return suspect
+        for block in reversed(range(blocks)):
+            if name := (yield from self.find_clipped(partial(self.in_blocks, only=block))):
+                return name
+        return None
 
     def find_clipped(self, way: _Way) -> Passes[str | None]:
         """The name of a parameter whose gradient is not linear in what `way` enlarges."""
         plain = yield from self._run(way, 1.0)
-        enlarged = yield from self._run(way, _FACTOR)
+        enlarged = yield from self._run(way, factor := self._largest_factor())
         if not self._most_changed(plain, enlarged, plain):
             return None
         negated = yield from self._run(way, -1.0)
-        return self._most_changed((plain + negated) / 2, enlarged, plain)
+        due = (plain + negated + (plain - negated) / factor) / 2
+        return self._most_changed(due, enlarged, plain)
+
+    def _largest_factor(self) -> float:
+        """With it, no sum or norm of the latest pass's gradients overflows."""
+        norms = sum(self._probes.gather(self._float16_norms))
+        if not 0 < norms < math.inf:
+            return _FACTOR
+        room = torch.finfo(torch.float16).max / norms
+        return min(_FACTOR, 2.0 ** max(0, math.floor(math.log2(room))))
+
+    def _note_sizes(self, gradients: Iterable[Tensor]) -> None:
+        for each in gradients:
+            if each.dtype == torch.float16:
+                self._float16_norms += float(local(each).detach().float().norm())
 
     def _most_changed(self, due: Tensor, found: Tensor, plain: Tensor) -> str | None:
-        # An overflow, as in float16, shows nothing. Norms hardly feel the noise of the elements.
+        # An overflow shows nothing. Norms hardly feel the noise of the elements.
         norms = torch.stack([due, found, plain]).norm(dim=2)
         norms = norms.where(norms.isfinite().all(0), 0)
         errors, sizes = (norms[0] - norms[1]).abs(), norms.amax(0)
@@ -99,7 +131,7 @@ class _Test:
 
         @contextmanager
         def around_body() -> Iterator[None]:
-            self._left_over = 1.0
+            self._left_over, self._blocks, self._float16_norms = 1.0, 0, 0.0
             with way(factor):
                 yield
             for row, parameter in zip(samples.zero_(), self._trained.values(), strict=True):
@@ -125,14 +157,22 @@ class _Test:
         return samples.fill_(torch.nan) if any(tell()) else samples
 
     @contextmanager
-    def in_blocks(self, factor: float) -> Iterator[None]:
+    def in_blocks(self, factor: float, only: int | None = None) -> Iterator[None]:
         @contextmanager
         def around_block(gradients: list[Tensor]) -> Iterator[None]:
-            _scale(gradients, factor)
+            own = factor if only in (None, self._blocks) else 1.0
+            self._blocks += 1
+            self._note_sizes(gradients)
+            _scale(gradients, own)
             try:
                 yield
+            except Exception:
+                # It would end a `for` loop. But other ranks may be waiting in the block.
+                if factor == 1 or self._sharding is not None:
+                    raise
+                self._left_over = torch.nan
             finally:
-                _scale(map(gradient_of, self._trained.values()), 1 / factor)
+                _scale(map(gradient_of, self._trained.values()), 1 / own)
 
         self._probes.edits.around_blocks = around_block
         try:
@@ -147,6 +187,7 @@ class _Test:
             if gradient is None or torch.is_grad_enabled():
                 return None
             self._left_over = factor
+            self._note_sizes([gradient])
             return gradient * factor
 
         weights = {it for module in self._state.masters.derived for it in module.parameters()}
