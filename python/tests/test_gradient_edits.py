@@ -9,12 +9,14 @@ from pathlib import Path
 import pytest
 import torch
 from torch.distributed._functional_collectives import AsyncCollectiveTensor
+from torch.distributed.pipelining.schedules import PipelineScheduleSingle
 from torch.utils.hooks import RemovableHandle
 
 import gradient_edits_script
 import spareline
 from cluster import Cluster
 from spareline import heuristics
+from spareline.checks.gradient_edits import EditWatch
 from trainer_faults import add_warmup_pass, use_stub
 
 TROUBLES = Path(__file__).with_name("open_bugs_script.py")
@@ -556,3 +558,15 @@ def test_another_change_beside_it_is_refused(cluster: Cluster, case: str):
     cluster.finish(3)
     assert "changes the gradient of `" in cluster.output()
     assert max(cluster.commits()) == gradient_edits_script.STEPS - 1
+
+
+@pytest.mark.parametrize("is_clipped", [False, True])
+def test_a_gradient_may_be_dropped_between_two_steps_of_a_pipeline(monkeypatch, is_clipped: bool):
+    model = torch.nn.Linear(2, 1)
+    monkeypatch.setattr(PipelineScheduleSingle, "step", lambda: model(torch.ones(2)).backward())
+    with (watch := EditWatch(dict(model.named_parameters()))).body(is_first=False):
+        PipelineScheduleSingle.step()
+        model.weight.grad.clamp_(-0.5, 0.5) if is_clipped else model.zero_grad()
+        PipelineScheduleSingle.step()
+    with pytest.raises(spareline.BadInputError) if is_clipped else nullcontext():
+        watch.end(is_warmup=True)
