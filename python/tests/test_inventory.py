@@ -218,3 +218,41 @@ def test_a_run_from_the_store_notices_another_setting_with_param_in_its_name(stu
     start_from_store(monkeypatch, stub)
     with pytest.raises(spareline.BadInputError, match=r"param_groups\[0\]` differs"):
         train_with(False, 3)
+
+
+def test_an_average_may_hold_the_model_with_its_buffers(stub, monkeypatch, tmp_path):
+    def averaged(steps: int) -> dict[str, torch.Tensor]:
+        def on_step(_) -> None:
+            both["mean"].running_mean.lerp_(model.running_mean, 0.5)
+
+        both = nn.ModuleDict({"online": (model := nn.BatchNorm1d(2)), "mean": nn.BatchNorm1d(2)})
+        optimizer = torch.optim.SGD(model.parameters())
+        run = spareline.Run(model, optimizer, state={"average": both}, on_step=on_step)
+        for batch in run.batches(lambda _: torch.randn(4, 2), steps=steps):
+            model(batch).exp().sum().backward()
+            run.step()
+        return both.state_dict()
+
+    averaged(2)
+    resumed = averaged(4)
+    assert resumed["online.num_batches_tracked"] == 4
+    use_stub(monkeypatch, tmp_path)
+    torch.testing.assert_close(resumed, averaged(4), rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("kind", ["dict", "module", "assigned"])
+def test_the_state_may_have_a_tensor_from_inference_mode(stub, kind: str):
+    @torch.inference_mode()
+    def on_step(_) -> None:
+        if kind == "assigned":
+            entry["sum"] = entry["sum"] + 1
+        else:
+            module.sum.add_(1)
+
+    for steps in 2, 4:
+        with torch.inference_mode():
+            (module := nn.Module()).register_buffer("sum", torch.zeros(3))
+        entry = module if kind == "module" else {"sum": module.sum}
+        optimizer = torch.optim.SGD((model := nn.LayerNorm(2)).parameters())
+        train(model, optimizer, steps, state={"entry": entry}, on_step=on_step)
+        assert (entry["sum"] if kind == "assigned" else module.sum).tolist() == [steps] * 3

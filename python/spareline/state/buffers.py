@@ -61,6 +61,13 @@ class Buffers:
         layout_of(first).adopt(first, self.committed[name])
         self._own[name] = _Own(first, local(first))
 
+    def as_committed(self, tensors: Mapping[str, Tensor]) -> dict[str, Tensor]:
+        """Those of these tensors that are live buffers, each replaced by its committed value."""
+        live = ((getattr(*place), self.committed[name]) for name, place in self.places.items())
+        values = {_elements(now): it for now, it in live if now is not None} if tensors else {}
+        found = ((name, values.get(_elements(it))) for name, it in tensors.items() if values)
+        return {name: value for name, value in found if value is not None}
+
     def learn_assigned(self, assigned: Mapping[str, Sequence[int]]) -> None:
         """Takes on what another host has seen. `reset` must follow."""
         for name in assigned.keys() & self.places.keys():
@@ -179,3 +186,8 @@ class Buffers:
                 )
             live.append(local(now))
         return live
+
+
+def _elements(tensor: Tensor) -> tuple[object, ...]:
+    """The same for a tensor and for what a `state_dict` has of it."""
+    return local(tensor).data_ptr(), tensor.shape, tensor.stride(), tensor.dtype, tensor.device

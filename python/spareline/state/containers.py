@@ -1,7 +1,17 @@
 """Loads saved values into the script's own dicts, lists, arrays and tensors."""
 
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Mapping, MutableMapping, Sequence
+from collections.abc import (
+    Callable,
+    Collection,
+    Iterable,
+    Iterator,
+    Mapping,
+    MutableMapping,
+    Sequence,
+)
+from contextlib import AbstractContextManager, nullcontext
+from functools import partial
 from inspect import isfunction
 from itertools import chain, repeat
 from typing import Any
@@ -67,7 +77,7 @@ class OwnAttributes(Containers):
         addresses = {_address(saved), *(_address(each) for _, each in parts)}
         table = self._table = vars(owner)
         self._keys = [key for key, value in table.items() if _address(value) in addresses]
-        self._load = owner.load_state_dict
+        self._load = partial(load_state_dict, owner)
         super().__init__(lambda: [{key: table.get(key) for key in self._keys}], model)
 
     def knows(self, value: object) -> bool:
@@ -115,9 +125,10 @@ class _Loader:
         if isinstance(old, Tensor) and isinstance(new, Tensor):
             if (old.shape, old.dtype, old.device) != (new.shape, new.dtype, new.device):
                 return new
-            if is_taken or old.is_inference() or 0 in old.stride():
+            if is_taken or 0 in old.stride():
                 return old if have_same_bytes(old, new) else new
-            old.detach().copy_(new)
+            with writing_to([old]):
+                old.detach().copy_(new)
         elif is_taken:
             return new
         elif isinstance(old, np.ndarray) and isinstance(new, np.ndarray):
@@ -139,6 +150,17 @@ class _Loader:
 
     def _overwrite_items(self, old: Sequence[Any], new: Sequence[Any]) -> list[Any]:
         return list(map(self.overwrite, chain(old, repeat(None)), new))
+
+
+def writing_to(tensors: Iterable[Tensor]) -> AbstractContextManager[object]:
+    """A tensor that was made in inference mode can be written to only there."""
+    return torch.inference_mode() if any(it.is_inference() for it in tensors) else nullcontext()
+
+
+def load_state_dict(owner: Any, saved: Any) -> None:
+    is_module = isinstance(owner, nn.Module)
+    with writing_to(chain(owner.parameters(), owner.buffers()) if is_module else ()):
+        owner.load_state_dict(saved)
 
 
 def objects_in(holder: Any, path: str) -> Iterator[tuple[str, Any]]:
