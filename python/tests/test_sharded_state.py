@@ -3,6 +3,7 @@
 from pathlib import Path
 from signal import SIGKILL
 
+import pytest
 import torch
 from safetensors.torch import load_file
 from torch.nn.functional import cross_entropy
@@ -19,7 +20,9 @@ from torch.distributed.fsdp import fully_shard
 
 mesh = torch.distributed.init_device_mesh("cpu", (spareline.init_process_group().ranks,))
 torch.manual_seed(0)
-model, average = (fully_shard(torch.nn.Linear(3, 5), mesh=mesh) for _ in range(2))
+model, average = torch.nn.Linear(3, 5), torch.nn.Linear(3, 5)
+for each in [model, average] if mesh.size() > 1 else []:
+    fully_shard(each, mesh=mesh)
 
 @torch.no_grad()
 def on_step(commit):
@@ -70,7 +73,8 @@ def test_hand_made_zero_gives_the_plain_masters_through_a_kill(cluster: Cluster,
     torch.testing.assert_close(cluster.export(), dict(masters.named_parameters()), rtol=0, atol=0)
 
 
-def test_an_average_of_shards_goes_on_in_another_layout(cluster: Cluster):
+@pytest.mark.parametrize("first_ranks", [1, 3])
+def test_an_average_of_shards_goes_on_in_another_layout(cluster: Cluster, first_ranks: int):
     (script := cluster.out / "averaging.py").write_text(AVERAGING)
 
     def train(ranks: int, steps: int, flags: str = "") -> tuple[torch.Tensor, torch.Tensor]:
@@ -82,6 +86,6 @@ def test_an_average_of_shards_goes_on_in_another_layout(cluster: Cluster):
         )
         return load_file(file)["weight"], load_file(file)["spareline.average.weight"]
 
-    _, before = train(3, steps=3)
+    _, before = train(first_ranks, steps=3)
     weight, after = train(2, 4, f"--from-store {cluster.dir / 'store'}")
     torch.testing.assert_close(after, before.lerp(weight, 0.25))
