@@ -1018,3 +1018,15 @@ def test_an_export_has_a_submodule_named_optimizer_and_what_is_no_tensor(cluster
 def test_a_name_that_a_checkpoint_uses_for_other_state_is_refused(stub):
     with pytest.raises(spareline.BadInputError, match="submodule `spareline` another name"):
         train(build("spareline"))
+
+
+def test_the_experts_may_move_to_a_group_of_their_own(stub, monkeypatch):
+    def optimizer(module: nn.Module, is_expert: bool) -> torch.optim.Optimizer:
+        return torch.optim.Adam([{"params": module.parameters(), "is_expert_parallel": is_expert}])
+
+    train(model := build("a", "b"), optimizer(model, False))
+    start_from_store(monkeypatch, stub)
+    model = build("a", "b")
+    train(model, [optimizer(model.a, False), experts := optimizer(model.b, True)], 4)
+    assert experts.state[model.b.weight]["step"] == 4
+    assert experts.param_groups[0]["is_expert_parallel"]
