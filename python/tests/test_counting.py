@@ -90,3 +90,30 @@ def test_ranks_with_the_same_tokens_must_agree_on_an_evaluation():
     assert total(0, torch.zeros(2)).shape == (2,)
     with pytest.raises(BadInputError, match="different values as 'right'"):
         total(3, 4)
+
+
+# Its argument names the result in which the two ranks differ.
+TIMED = """
+import sys, torch, spareline
+spareline.init_process_group("gloo")
+rank = torch.distributed.get_rank()
+model = torch.nn.LayerNorm(2)
+run = spareline.Run(model, torch.optim.SGD(model.parameters()), data_parallel=(0, 1))
+spareline.host_local("clock")
+clock = iter(range(1 + rank, 99))
+own = {"seconds": lambda: next(clock), "right": lambda: 1 + rank}[sys.argv[1]]
+run.evaluate(lambda *_: {"tokens": 8, sys.argv[1]: own()}, every=1)
+for batch in run.batches(lambda _: torch.randn(2), steps=2):
+    model(batch).sum().backward()
+    if commit := run.step():
+        assert commit.evaluation["tokens"] == 8
+"""
+
+
+@pytest.mark.parametrize("name", ["seconds", "right"])
+def test_only_a_result_that_does_not_repeat_may_differ_between_ranks(cluster: Cluster, name: str):
+    (script := cluster.out / "timed.py").write_text(TIMED)
+    cluster.launch("--groups 1 --hosts-per-group 2 --coordinators 1", script, name)
+    if name == "seconds":
+        return cluster.finish()
+    cluster.until("it was refused", lambda: "different values as 'right'" in cluster.output())

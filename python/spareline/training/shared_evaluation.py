@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import replace
 from functools import cache, partial
+from itertools import chain
 from typing import Any, NamedTuple
 
 import torch
@@ -93,6 +94,8 @@ class SharedEvaluation:
         self._plan: _Plan | None = None
         #: The plan's latest outcome, by the step in the log and the digest of the state.
         self._latest: dict[tuple[int, int | None], _Outcome] = {}
+        #: The results that differ each time, such as a duration. The lowest rank's counts.
+        self._unsteady: set[str] = set()
         #: What the coming pass carries for `on_step`.
         self._carried = self._nothing = totals.to_carried(None)
 
@@ -235,6 +238,16 @@ class SharedEvaluation:
 
     def _compute(self, function: EvaluateShare, parts: int, part: int) -> Figures:
         """The sum over the group's ranks. Those that have the same tokens count once."""
+        sets = self._by_tokens(function, parts, part)
+        if disputed := set().union(*map(totals.disputed, sets)):
+            self._unsteady.update(*self._gather(sorted(self._unsteady)))
+        if disputed - self._unsteady:
+            again = self._by_tokens(function, parts, part)
+            self._unsteady.update(*map(totals.unsteady, chain(*sets), chain(*again)))
+        return totals.add(totals.count_once(each, self._unsteady) for each in sets)
+
+    def _by_tokens(self, function: EvaluateShare, parts: int, part: int) -> list[list[Figures]]:
+        """The results of each set of ranks that have the same tokens."""
         trainer, place = self._trainer, self._trainer.batch_id(0, 0)
         index = part * place.ranks + place.rank
         # A part must come out the same in any group, whatever that has computed before.
@@ -249,7 +262,7 @@ class SharedEvaluation:
             results = self._gather([str(tokens), own])
         for theirs, figures in results:
             by_tokens.setdefault(theirs, []).append(figures)
-        return totals.add(map(totals.count_once, by_tokens.values()))
+        return list(by_tokens.values())
 
     @contextmanager
     def _evaluating(self, name: str, updates: int) -> Iterator[None]:

@@ -14,7 +14,7 @@ None may be infinite, which would count as a fault. A NaN is marked as both infi
 import json
 import logging
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -36,6 +36,8 @@ _TERMS, _TERM_BITS = 5, 12
 _INTEGER_MAX, _CARRIED_MAX = 2**53, 2.0**112
 #: By this share a result may differ between ranks, whose kernels round differently.
 _ROUNDING = 0.01
+#: The same for two computations on one rank.
+_NOISE = 1e-3
 _RETURN_SUMS = 'return sums and counts by name, as in {"loss": loss_sum, "tokens": count}'
 
 _log = logging.getLogger(__name__)
@@ -72,22 +74,41 @@ def add(results: Iterable[Figures]) -> Figures:
     return total
 
 
-def count_once(results: Iterable[Figures]) -> Figures:
-    """For ranks with the same tokens. Zeros, as of an early pipeline stage, hide no result."""
+def count_once(results: Iterable[Figures], unsteady: Collection[str] = ()) -> Figures:
+    """For ranks with the same tokens, which must agree in all but the `unsteady` results."""
+    once, differing = _compare(results)
+    for name in sorted(differing.difference(unsteady)):
+        Check.SAME_TOKENS.refuse(
+            f"ranks that evaluate the same share have returned different values as {name!r}",
+            f"{SAY_WHICH}return it on only one of them, or under a name for each",
+        )
+    return once
+
+
+def disputed(results: Iterable[Figures]) -> set[str]:
+    """The names in which ranks with the same tokens differ."""
+    return _compare(results)[1]
+
+
+def unsteady(first: Figures, again: Figures) -> set[str]:
+    """The names that do not follow from a rank's tokens, such as a duration's."""
+    return _compare([first, again], _NOISE)[1]
+
+
+def _compare(results: Iterable[Figures], within: float = _ROUNDING) -> tuple[Figures, set[str]]:
+    """Each name's first value, and the names with others. Zeros, as of a stage, hide no result."""
     once: dict[str, tuple[str, list[float]]] = {}
+    differing = set()
     for key, row in (item for each in results for item in each.items()):
         name = json.loads(key)[0]
         _, first = once.setdefault(name, (key, row))
         if not any(first) and (any(row) or len(row) > len(first)):
             once[name] = key, row
         elif any(row) and (
-            len(row) != len(first) or math.dist(first, row) > _ROUNDING * math.hypot(*first)
+            len(row) != len(first) or math.dist(first, row) > within * math.hypot(*first)
         ):
-            Check.SAME_TOKENS.refuse(
-                f"ranks that evaluate the same share have returned different values as {name!r}",
-                f"{SAY_WHICH}return it on only one of them, or under a name for each",
-            )
-    return dict(once.values())
+            differing.add(name)
+    return dict(once.values()), differing
 
 
 def for_script(total: Figures) -> dict[str, Any]:
