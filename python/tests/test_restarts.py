@@ -466,3 +466,38 @@ def test_a_script_is_known_by_its_modules_its_arguments_and_its_skipped_checks(t
         (tmp_path / name).write_text("sampler" if name == "skipped" else "x = 1")
         seen.append(identity("run.toml"))
     assert len({*seen, identity("run.toml", "--steps=9")}) == 6
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize(
+    "load",
+    [
+        "exec(open('parts/loss.py').read())",
+        "import runpy; runpy.run_path('parts/loss.py')",
+        "__import__('parts.' + 'loss')",
+    ],
+)
+def test_edited_code_that_no_import_names_is_refused(tmp_path, load: str, is_late: bool):
+    (tmp_path / "parts").mkdir()
+    (tmp_path / "parts/loss.py").write_text("SCALE = 1\n")
+    (tmp_path / "train.py").write_text(f"""
+import os
+from spareline import job
+for edit in "", "", "SCALE = 22":
+    open("parts/loss.py", "a").write(edit)
+    if not os.fork():
+        {"" if is_late else load}
+        job.describe(), job.note_warm()
+        later = job.LaterLoads()
+        {load if is_late else ""}
+        later.refuse_edits()
+        os._exit(0)
+    print(bool(os.wait()[1]), flush=True)
+""")
+    launch = {"LAUNCHED_AT": "1", "MACHINE": "m", "REPORTS": str(tmp_path / "reports")}
+    env = os.environ | {f"SPARELINE_{key}": it for key, it in launch.items()}
+    done = subprocess.run(
+        [sys.executable, "train.py"], cwd=tmp_path, env=env, capture_output=True, text=True
+    )
+    assert done.stdout.split() == ["False", "False", "True"], done.stderr
+    assert "is not the same as when this job began" in done.stderr
