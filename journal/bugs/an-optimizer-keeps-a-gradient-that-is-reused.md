@@ -11,7 +11,7 @@ It stays the same object. To lend copies in the first place would have cost ever
 
 **Tests.** `OptimizerThatKeepsTheGradient` and `HookThatKeepsTheGradient` in `python/tests/test_state.py`.
 
-**Cost.** Such an update looks at the address of each tensor of the state. A gradient that is kept outside the state is still overwritten by the next step.
+**Cost.** Such an update looks at the address of each tensor of the state. A gradient that is kept outside the state has [its own fix](9c8-K32-a-kept-gradient-is-overwritten.md).
 
 **Attack.** `p.grad.numpy()` in an optimizer's state gave wrong weights. A gradient in a buffer of a module in `state` halted the run, because only the view in its `state_dict` got new memory.
 Both are fixed: see `OptimizerThatKeepsTheGradientAsAnArray` and `ModuleInTheStateThatKeepsTheGradient`.

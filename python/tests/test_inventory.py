@@ -256,3 +256,15 @@ def test_the_state_may_have_a_tensor_from_inference_mode(stub, kind: str):
         optimizer = torch.optim.SGD((model := nn.LayerNorm(2)).parameters())
         train(model, optimizer, steps, state={"entry": entry}, on_step=on_step)
         assert (entry["sum"] if kind == "assigned" else module.sum).tolist() == [steps] * 3
+
+
+@pytest.mark.parametrize("keep", [lambda it: it, torch.Tensor.detach, lambda it: it[0]])
+def test_a_gradient_that_a_hook_keeps_for_a_log_stays_as_it_was(stub, keep):
+    optimizer, logged = torch.optim.SGD((model := nn.Linear(1, 1)).parameters()), []
+    optimizer.register_step_pre_hook(lambda *_: logged.append(keep(model.bias.grad)))
+    spareline.host_local("logged")
+    run = spareline.Run(model, optimizer)
+    for _ in run.batches(lambda _: torch.randn(1), steps=20):
+        (model.bias * run.current_step).backward()
+        run.step()
+    assert [it.item() for it in logged[-20:]] == list(range(1, 21))

@@ -123,6 +123,10 @@ class SumBuffer:
         """The `storage_address` of each tensor that `views` has made."""
         return list(self._views)
 
+    def release_kept(self) -> None:
+        for views in self._views.values():
+            views.release_kept()
+
     def abandon(self) -> None:
         """Gives up the memory of the sum in progress, which a stuck collective may yet write to."""
         if self._on_gpu is None:
