@@ -268,3 +268,14 @@ def test_a_gradient_that_a_hook_keeps_for_a_log_stays_as_it_was(stub, keep):
         (model.bias * run.current_step).backward()
         run.step()
     assert [it.item() for it in logged[-20:]] == list(range(1, 21))
+
+
+def test_a_loop_may_leave_out_the_backward_pass_of_its_first_batch(stub):
+    nn.init.zeros_((model := nn.Linear(2, 1)).bias)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters(), 1))
+    for inputs in run.batches(lambda it: torch.ones(2) / it.batch, steps=3):
+        loss = model(inputs).sum()
+        if loss.isfinite():
+            loss.backward()
+        run.step()
+    assert model.bias.item() == -2

@@ -47,6 +47,8 @@ class WarmUp:
         self._findings: dict[str, Any] | None = None
         #: What the body has raised in its tries at that pass.
         self._errors: list[BaseException] = []
+        #: Whether it has left out `backward` there, as it may for a loss that is not finite.
+        self._has_lacked_gradient = False
         self._probes: Passes[None] | None = None
         self._first = self._first_passes()
         #: Whether the passes that test a balanced run have begun. They are the last ones.
@@ -95,12 +97,16 @@ class WarmUp:
             return self._trainer.drop_gradient()
         if self._trainer.sharding is not None:
             self._feed.source.check_ranks(self._trainer.sharding.group.gather)
+        elif not (self._has_gradient() or self._has_lacked_gradient or self._errors):
+            self._has_lacked_gradient = True
+            return self._trainer.drop_gradient()
         self._findings = self._learn_from_pass(metrics)
         self._checks.note_metrics(self._trainer.floats.metrics.own_values(metrics))
 
     def tries_again_after(self, error: BaseException) -> bool:
         """A mistake in the script raises on the second batch too, and then ends the process."""
-        if self._findings is not None or len(self._errors) == _ERRORS_MAX:
+        has_tried = self._has_lacked_gradient or len(self._errors) == _ERRORS_MAX
+        if self._findings is not None or has_tried:
             return False
         self._errors.append(error)
         return True
@@ -122,6 +128,8 @@ class WarmUp:
         if findings := sharding and sharding.end_setup():
             return self._adopt(findings)
         yield Pass(batch, feed.warmup_id)
+        if self._has_lacked_gradient:
+            yield self._with_another_batch()
         if not errors:
             return
         # The run would skip a batch on which the body raises, so it must not prevent the start.
@@ -131,9 +139,16 @@ class WarmUp:
         _log.warning("the warm-up takes another batch, because the step raised %r", errors[0])
         for error in errors:
             error.__traceback__ = None  # Its frames hold the activations.
+        yield self._with_another_batch()
+
+    def _with_another_batch(self) -> Pass:
+        feed = self._feed
         feed.source.replace_warmup_batch()
         feed.keep_for_warmups(batch := feed.source.warmup_batch(feed.warmup_id))
-        yield Pass(batch, feed.warmup_id)
+        return Pass(batch, feed.warmup_id)
+
+    def _has_gradient(self) -> bool:
+        return any(it.grad is not None for it in self._trainer.gradients.parameters)
 
     def _all_probes(self, *, has_divisor: bool) -> Passes[None]:
         source, first, sharding = self._feed.source, self._feed.warmup_id, self._trainer.sharding
@@ -165,10 +180,10 @@ class WarmUp:
         The pass also shows which metrics the loop has, and which other tensors the model changes.
         """
         trainer = self._trainer
-        state, sharding, gradients = trainer.state, trainer.sharding, trainer.gradients
+        state, sharding = trainer.state, trainer.sharding
         self._checks.after_first_pass()
         trainer.updates_with_autograd = torch.is_grad_enabled()
-        if all(parameter.grad is None for parameter in gradients.parameters):
+        if not self._has_gradient():
             raise refusal(
                 "no parameter has a gradient",
                 "call loss.backward() before run.step(), and not inside a CUDA graph",
