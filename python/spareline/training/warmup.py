@@ -17,6 +17,7 @@ from spareline.checks.warmup import WarmupChecks
 from spareline.data.batch import BatchId
 from spareline.errors import GroupBroken, refusal
 from spareline.gradients.headroom import leave_headroom, used_outside_cache
+from spareline.state.dynamic_rope import forget_lengths
 from spareline.state.model import Place, facts
 from spareline.state.optimizers import describe_state, state_keys
 from spareline.state.settings import Facts
@@ -247,6 +248,7 @@ class WarmUp:
             state.buffers.add(path := f"spareline.buffers.{name}", *found)
             state.buffers.busy = [*state.buffers.busy, path]
         state.buffers.reset()
+        forget_lengths(state.constants, trainer.hooks)
         state.constants.check()
         floats.metrics = MetricsFormat.of_group(metrics, state.device)
         if unsaved or floats.metrics.floats or floats.of_stream:
