@@ -21,6 +21,7 @@ from conftest import NEEDS_GPU
 from spareline import BatchId, Run, Stream
 from spareline.data.fingerprint import tensors_of
 from spareline.data.loader import open_source
+from spareline.data.packing import pack
 from spareline.data.private import PrivateBatches, copy_of
 from spareline.data.resume_points import ResumePoints
 from trainer_faults import use_stub
@@ -560,3 +561,19 @@ def test_a_batch_function_may_broadcast_a_slice_also_after_a_rank_is_replaced(cl
     cluster.finish()
     plain = broadcast_batch_script.train_plainly(len(cluster.log()))
     torch.testing.assert_close(cluster.export(), plain)
+
+
+class Task:
+    def __init__(self, name: str) -> None:
+        self.name = name
+
+
+SUMMARIZE = Task("summarize")
+
+
+def test_an_object_that_the_script_has_named_stays_itself():
+    kept = [SUMMARIZE, Task("a sample")]
+    for batch in PrivateBatches().take(lambda: kept), copy_of(kept):
+        assert batch[0] is SUMMARIZE and batch[1] is not kept[1]
+    with pytest.raises(TypeError, match="identity"):
+        pack(kept)

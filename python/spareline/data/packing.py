@@ -15,6 +15,8 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from spareline.data.rebuilding import is_symbol
+
 _LENGTH_BYTES = 8
 _PLAIN = (type(None), bool, int, float, str)
 _BASES: tuple[Any, ...] = (OrderedDict, dict, list, tuple, object)
@@ -109,6 +111,8 @@ class _Packer:
 
     def _describe(self, value: Any) -> list[Any]:
         kind: Any = type(value)
+        if is_symbol(value):
+            raise TypeError(f"the script may know a {kind.__qualname__} by its identity")
         if kind is bytes:
             return ["bytes", self._blob(value)]
         if kind is np.ndarray or isinstance(value, np.generic):

@@ -3,6 +3,7 @@
 import copy
 import inspect
 import operator
+import sys
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable
 from enum import Enum
@@ -99,7 +100,18 @@ class _Rebuilder:
 
 
 def _stays(value: object) -> bool:
-    return isinstance(value, _NOT_DATA) or inspect.isroutine(value)
+    return isinstance(value, _NOT_DATA) or inspect.isroutine(value) or is_symbol(value)
+
+
+def is_symbol(value: object) -> bool:
+    """Whether it serves as an enum's member: the script has named it, and no copy equals it."""
+    kind: Any = type(value)
+    is_plain = kind.__eq__ is object.__eq__ and kind.__new__ is object.__new__
+    if not is_plain or kind.__module__ not in sys.modules:
+        return False
+    scopes = vars(kind), vars(sys.modules[kind.__module__]), vars(sys.modules["__main__"])
+    is_named = any(it is value for scope in scopes for it in list(scope.values()))
+    return is_named and _are_immutable(_attributes(value).values())
 
 
 def _is_read_only(value: object) -> bool:
