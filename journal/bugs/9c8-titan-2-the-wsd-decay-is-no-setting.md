@@ -6,10 +6,13 @@ Ids: 9c8-titan-2. Found by the independent test of the Megatron connector.
 
 **Cause.** Megatron's `state_dict` lacks `wsd_decay_steps`, `lr_wsd_decay_style` and `init_lr`.
 
-**Fix.** They are a named setting of a WSD schedule, and the scheduler follows the version of the step that it applies.
+**Fix.** They and `increment` are named settings, and the scheduler follows the version of the step that it applies.
 
-**Tests.** `test_the_length_of_a_wsd_decay_is_a_setting` in `test_megatron.py`.
+**What failed.** The first fix made every stopped WSD run need `--new-settings`, since its log lacked the new name. Such settings are now optional. The leader compares only those that the log has, and tells each host their names.
+The host leaves the others out of its state, whose digest covers the settings.
 
-**Cost.** A run of an earlier release with a WSD schedule needs `--new-settings` at its first resume. `increment` is still not recorded, nor is the `init_lr` of other schedules. Recording that would have made the example's own stopped runs need the flag.
+**Tests.** `test_the_length_of_a_wsd_decay_is_a_setting` and the next in `test_megatron.py`, and `test_a_setting_that_an_earlier_release_has_not_recorded_needs_no_flag`.
+
+**Cost.** In a run of an earlier release, an edit of a value that it has not recorded still passes, until the run has had `--new-settings` once.
 
 **Rejected.** Saving them in the scheduler's state. That changes the digest of every stored state.

@@ -173,6 +173,7 @@ class Roster:
 
 @final
 class Origin:
+    def __new__(cls, json: str) -> Origin: ...
     @property
     def takes(self) -> Literal["everything", "weights", "state"]: ...
     @property
@@ -196,6 +197,7 @@ class Task:
         is_ordered: bool
         has_distinct_seeds: bool
         first_batch_size: str | None
+        optional_settings: list[str] | None
         is_balanced: bool
         run: int
 

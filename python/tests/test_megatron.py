@@ -8,6 +8,7 @@ import os
 import subprocess
 import sys
 from copy import deepcopy
+from functools import partial
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from types import SimpleNamespace
@@ -346,6 +347,19 @@ def test_the_length_of_a_wsd_decay_is_a_setting(built, alone):
     assert group["lr"] == scheduler.get_lr(group) < before
     trainer.state.follow(old)
     assert scheduler.get_lr(group) == before
+
+
+def test_a_step_has_the_increment_and_the_first_rate_of_its_own_settings(built, alone):
+    chunks, optimizer, scheduler = built
+    trainer = MegatronRun(chunks, optimizer, scheduler, increment=3)._trainer
+    trainer.record_setup([])
+    edit = '0.0001, "increment": 3', '0.0, "increment": 1'
+    own = trainer.state.settings
+    earlier = Settings.decode(0, [(name, it.replace(*edit)) for name, it in own.encode()])
+    for version, expected in (earlier, (0.0, 1)), (own, (1e-4, 4)):
+        trainer.state.follow(version)
+        trainer.setup.on_step(None)
+        assert (scheduler.init_lr, scheduler.num_steps) == expected
 
 
 def test_wrong_arguments_are_refused(built):

@@ -73,3 +73,31 @@ def test_a_stored_run_resumes_without_its_logs(cluster: Cluster):
     for log in logs:
         log.unlink()
     assert_resumes(cluster, name, known)
+
+
+FURTHER_ARGUMENTS = """
+import sys, time, torch, spareline
+from spareline.state.schedules import Seekable
+
+class Schedule(Seekable):
+    last_epoch = 0
+    advance = load_state_dict = lambda *_: None
+    state_dict = lambda _: {}
+    arguments = lambda _: {"": {"length": sys.argv[1]}} if sys.argv[1:] else {}
+
+torch.manual_seed(0)
+model = torch.nn.Linear(2, 1)
+run = spareline.Run(model, torch.optim.SGD(model.parameters()), state={"it": Schedule()})
+for batch in run.batches(lambda _: torch.ones(2), steps=1_000_000):
+    model(batch).sum().backward()
+    time.sleep(0.02)
+    run.step()
+"""
+
+
+def test_a_setting_that_an_earlier_release_has_not_recorded_needs_no_flag(cluster: Cluster):
+    (script := cluster.out / "train.py").write_text(FURTHER_ARGUMENTS)
+    for arguments in [], ["2"]:
+        cluster.launch("--groups 1 --spares 0 --coordinators 1", script, *arguments)
+        cluster.train(groups=1)
+        cluster.stop()

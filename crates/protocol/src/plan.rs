@@ -150,6 +150,12 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// Whether an earlier release may have left this value out. A run then goes on without it
+    /// until it gets new settings, because the values are part of its state's digest.
+    pub fn is_optional(name: &str) -> bool {
+        name.starts_with("the further arguments of ")
+    }
+
     /// Whether these take the place of the `logged` ones, which lack an inventory.
     pub fn completes(&self, logged: &Self) -> bool {
         self.inventory.is_some() && logged.inventory.is_none()
@@ -176,6 +182,21 @@ pub struct SettingsVersion {
 }
 
 impl SettingsVersion {
+    /// The names of its [optional](Settings::is_optional) values, once any host has reported.
+    pub fn optional_names(&self) -> Option<Vec<String>> {
+        let names = self.by_rank.first()?.1.values.iter().map(|(name, _)| name);
+        Some(names.filter(|it| Settings::is_optional(it)).cloned().collect())
+    }
+
+    /// A copy that has nothing but those names.
+    pub fn outline(&self) -> Self {
+        let by_rank = self.optional_names().map(|names| {
+            let values = names.into_iter().map(|it| (it, String::new())).collect();
+            (Vec::new(), Settings { values, ..Settings::default() })
+        });
+        Self { after: self.after, by_rank: Vec::from_iter(by_rank) }
+    }
+
     /// The settings of a rank, once one of its hosts has reported them.
     pub fn of(&self, rank: Rank) -> Option<&Settings> {
         self.by_rank.iter().find(|(ranks, _)| ranks.contains(&rank)).map(|(_, settings)| settings)

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from copy import copy
 from functools import partial
+from itertools import product
 from types import CellType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
@@ -26,7 +27,7 @@ from torch.optim.lr_scheduler import LambdaLR, MultiplicativeLR
 from spareline.heuristics import Check, unless_unreadable
 from spareline.state.digest import of_text
 from spareline.state.effects import HasEffectsError, without_effects
-from spareline.state.settings import Facts
+from spareline.state.settings import OPTIONAL, Facts
 
 _Function = Callable[[int], Any]
 
@@ -35,7 +36,6 @@ _SAMPLED_STEPS = [*range(1000), *(int(1000 * 1.05**power) for power in range(143
 _SEARCH_DEPTH = 4
 _ARGUMENT_CHARACTERS_MAX = 1000
 _SETTING = "the schedule of "
-_ARGUMENTS = "the further arguments of "
 # The digest of a function that cannot be called ahead of time.
 _NO_VALUES = f"{of_text(''):016x}"
 
@@ -60,8 +60,11 @@ class Seekable(ABC):
     def advance(self, count: int) -> None:
         """Adds to the count, and sets the rates."""
 
-    def arguments(self) -> dict[str, Any]:
-        """The plain values that the rates depend on, and that its `state_dict` leaves out."""
+    def arguments(self) -> dict[str, dict[str, Any]]:
+        """The plain values that the rates depend on, and that its `state_dict` leaves out.
+
+        Each key ends the name of a setting. Stored runs have those, so new values need a new key.
+        """
         return {}
 
     def set_arguments(self, arguments: Mapping[str, Any]) -> None:  # noqa: B027
@@ -78,8 +81,12 @@ class Schedules:
         #: Whether a function may change more than the rate. `describe` finds that out.
         self.have_effects = False
         self.seekable = {k: v for k, v in state.items() if isinstance(v, Seekable)}
-        given = ((entry, each.arguments()) for entry, each in self.seekable.items())
-        self._arguments = {_ARGUMENTS + entry: json.dumps(its) for entry, its in given if its}
+        self._arguments = {
+            OPTIONAL + entry + ending: json.dumps(values)
+            for entry, each in self.seekable.items()
+            for ending, values in each.arguments().items()
+            if values
+        }
         #: Whether `on_step` or a hook has ever changed a rate. Earlier releases did not note that.
         self.are_edited: bool | None = False
         #: The functions of the followed settings whose code this script does not have.
@@ -105,8 +112,8 @@ class Schedules:
     def follow(self, named: Mapping[str, str]) -> None:
         """Gives the schedulers the functions of this version of the settings."""
         for entry, each in self.seekable.items():
-            for texts in self._arguments, named:
-                each.set_arguments(json.loads(texts.get(_ARGUMENTS + entry, "{}")))
+            for texts, ending in product([self._arguments, named], each.arguments()):
+                each.set_arguments(json.loads(texts.get(OPTIONAL + entry + ending, "{}")))
         for name, slots in self._slots.items():
             text = named.get(name, self._own[name])
             if text == self._followed[name]:

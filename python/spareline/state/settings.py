@@ -14,6 +14,8 @@ from spareline.errors import refusal
 
 Facts = list[tuple[str, str]]
 
+#: Begins the names of the settings that a run of an earlier release may lack.
+OPTIONAL = "the further arguments of "
 _INITIAL = "the initial values of the state"
 
 
@@ -30,6 +32,10 @@ class Settings:
     def clip_norm(self) -> float | None:
         text = self.named.get("clip_norm", "None")
         return None if text == "None" else float(text)
+
+    def with_only(self, optional: Sequence[str]) -> "Settings":
+        named = {k: v for k, v in self.named.items() if k in optional or not k.startswith(OPTIONAL)}
+        return Settings(self.version, named, self.initial)
 
     def encode(self) -> Facts:
         return [*self.named.items(), (_INITIAL, json.dumps(self.initial))]

@@ -23,9 +23,12 @@ class StepSettings:
         self.own = self._state.settings
         self.note_earlier(())
 
-    def note_earlier(self, earlier: Sequence[tuple[int, Facts]]) -> None:
-        """Each version that the log has, with its last step."""
-        self.history = SettingsHistory(self.own, earlier)
+    def note_earlier(
+        self, earlier: Sequence[tuple[int, Facts]], optional: Sequence[str] | None = None
+    ) -> None:
+        """Each version that the log has, with its last step, and the present `optional` names."""
+        own = self.own if optional is None else self.own.with_only(optional)
+        self.history = SettingsHistory(own, earlier)
 
     def are_new_in(self, log_step: int) -> bool:
         return self.history.of_step(log_step).version != self._state.settings.version

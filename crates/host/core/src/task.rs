@@ -25,6 +25,8 @@ pub enum Task {
         slot: Slot,
         spec: Box<RunSpec>,
         earlier_settings: Vec<(Step, Settings)>,
+        /// Those that the run has. `None` if it has yet to record its settings.
+        optional_settings: Option<Vec<String>>,
         has_distinct_seeds: bool,
         first_batch_size: Option<String>,
     },

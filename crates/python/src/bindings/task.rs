@@ -18,7 +18,7 @@ fn piece(protocol::Piece { part, from, to, of }: protocol::Piece) -> Piece {
 #[pyclass(frozen, module = "spareline._native")]
 pub enum Task {
     /// `groups` is the number that the run began with, which decides the layout of the data.
-    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0, first_batch_size = None, is_balanced = false))]
+    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0, first_batch_size = None, is_balanced = false, optional_settings = None))]
     Prepare {
         rank: u32,
         ranks: u32,
@@ -35,6 +35,7 @@ pub enum Task {
         first_batch_size: Option<String>,
         /// Whether absent groups' micro-batches are shared out.
         is_balanced: bool,
+        optional_settings: Option<Vec<String>>,
     },
     Seed {},
     Install {
@@ -232,6 +233,12 @@ pub struct Origin(protocol::Origin);
 
 #[pymethods]
 impl Origin {
+    /// From its JSON in the run's status.
+    #[new]
+    fn new(json: &str) -> PyResult<Self> {
+        serde_json::from_str(json).map(Self).map_err(|it| failure(anyhow::Error::from(it)))
+    }
+
     /// What the run takes from it: "everything", "weights" or "state".
     #[getter]
     fn takes(&self) -> &'static str {
@@ -295,7 +302,9 @@ impl Task {
                 earlier_settings,
                 has_distinct_seeds,
                 first_batch_size,
+                optional_settings,
             } => Self::Prepare {
+                optional_settings,
                 has_distinct_seeds,
                 first_batch_size,
                 rank: slot.rank.0,

@@ -76,9 +76,11 @@ class MegatronRun(Run):
         self._counted: tuple[Tensor | None, dict[str, Tensor]] | None = None
         self._weights.link.on_pass = self._forget_passes
 
+        saved = None if increment is None else _Saved(scheduler, increment)
+
         def after_update(commit: Commit) -> None:
-            if scheduler is not None:
-                scheduler.step(increment)
+            if saved is not None:
+                saved.advance(saved.increment)
             experts.update(commit)
             if on_step is not None:
                 on_step(commit)
@@ -88,7 +90,7 @@ class MegatronRun(Run):
             self._weights.optimizers,
             state={
                 **(state or {}),
-                **({"megatron_scheduler": _Saved(scheduler)} if scheduler else {}),
+                **({"megatron_scheduler": saved} if saved else {}),
             },
             clip_norm=max(optimizers[0].config.clip_grad, 0) or None,
             on_step=after_update,
@@ -217,8 +219,8 @@ class MegatronRun(Run):
 class _Saved(Seekable):
     """The scheduler's count. Its own `load_state_dict` adds that to the count that it has."""
 
-    def __init__(self, scheduler: Any) -> None:
-        self._scheduler = scheduler
+    def __init__(self, scheduler: Any, increment: int) -> None:
+        self._scheduler, self.increment = scheduler, increment
 
     @property
     def last_epoch(self) -> int:
@@ -227,13 +229,16 @@ class _Saved(Seekable):
     def advance(self, count: int) -> None:
         self._scheduler.step(count)
 
-    def arguments(self) -> dict[str, Any]:
-        """Only for WSD, so that other runs of earlier releases keep their recorded settings."""
+    def arguments(self) -> dict[str, dict[str, Any]]:
         names, values = ("wsd_decay_steps", "lr_wsd_decay_style", "init_lr"), vars(self._scheduler)
-        return {it: values[it] for it in names} if values["lr_decay_style"] == "WSD" else {}
+        return {
+            "": {it: values[it] for it in names} if values["lr_decay_style"] == "WSD" else {},
+            ".step": {"init_lr": float(values["init_lr"]), "increment": int(self.increment)},
+        }
 
     def set_arguments(self, arguments: Mapping[str, Any]) -> None:
-        vars(self._scheduler).update(arguments)
+        for name, value in arguments.items():
+            setattr(self if name == "increment" else self._scheduler, name, value)
 
     def state_dict(self) -> Any:
         return self._scheduler.state_dict()

@@ -565,6 +565,7 @@ impl Slice {
                 slot,
                 spec: Box::new(spec.clone()),
                 earlier_settings: view.earlier_settings(slot.rank),
+                optional_settings: view.optional_settings(),
                 has_distinct_seeds: view.has_distinct_seeds,
                 first_batch_size: view.first_batch_size.clone(),
             };

@@ -60,9 +60,12 @@ impl UnloggedSettings {
 }
 
 fn check_equal(own: &Settings, logged: &Settings) -> Result<(), Refusal> {
+    let is_compared =
+        |name: &str| !Settings::is_optional(name) || logged.values.iter().any(|it| it.0 == name);
     let model = |it: &Settings| {
         let name = "the bytes of the gradient, its metrics and its buffers".into();
-        let facts = it.values.iter().cloned().chain([(name, it.sum_bytes.to_string())]);
+        let values = it.values.iter().filter(|(name, _)| is_compared(name));
+        let facts = values.cloned().chain([(name, it.sum_bytes.to_string())]);
         Model { parameters: 0, facts: facts.collect() }
     };
     let hint = "set it as it was; or, to change it from the next step on, stop the run and \

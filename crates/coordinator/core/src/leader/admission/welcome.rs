@@ -65,9 +65,11 @@ impl Welcomes {
 fn welcome(run_state: &RunState, session: u64, host: HostId, is_new_process: bool) -> Notice {
     let (run, spec, log_id) =
         (run_state.run(), Box::new(run_state.spec().clone()), run_state.log_id());
-    let versions = run_state.settings_versions();
-    let settings =
-        if is_new_process && versions.len() > 1 { versions.to_vec() } else { Vec::new() };
+    let settings = match run_state.settings_versions() {
+        _ if !is_new_process => Vec::new(),
+        [only] => vec![only.outline()],
+        versions => versions.to_vec(),
+    };
     Notice::Welcome {
         session,
         host,
