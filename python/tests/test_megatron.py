@@ -332,6 +332,28 @@ def test_a_router_in_eval_mode_keeps_its_bias(built, alone):
     assert trained.expert_bias.any() and not frozen.expert_bias.any()
 
 
+@pytest.fixture
+def shared_experts(monkeypatch):
+    shared = {"moe_shared_expert_intermediate_size": 32, "moe_shared_expert_overlap": True}
+    monkeypatch.setattr(recipe, "TransformerConfig", partial(recipe.TransformerConfig, **shared))
+
+
+@pytest.mark.parametrize("built", [["--experts=4"]], indirect=True)
+def test_a_pass_that_is_cut_short_in_the_experts_leaves_no_trace(shared_experts, built, alone):
+    chunks, optimizer, _ = built
+    run, experts = MegatronRun(chunks, optimizer), chunks[0].module.decoder.layers[0].mlp.experts
+
+    def train() -> list[torch.Tensor]:
+        run._forget_passes()
+        run.forward_backward(**recipe.schedule_arguments(recipe.microbatches(0, 0), chunks))
+        return [it.main_grad.clone() for it in chunks[0].parameters()]
+
+    expected = train()
+    with experts.register_forward_hook(lambda *_: 1 / 0), pytest.raises(ZeroDivisionError):
+        train()
+    torch.testing.assert_close(train(), expected)
+
+
 def test_the_length_of_a_wsd_decay_is_a_setting(built, alone):
     chunks, optimizer, scheduler = built
     vars(scheduler).update(lr_decay_style="WSD", lr_wsd_decay_style="linear", wsd_decay_steps=2)

@@ -1,4 +1,4 @@
-"""Megatron moves each router's bias by one group's loads. It must follow those of all groups."""
+"""What Megatron's expert layers keep from one pass to the next."""
 
 from collections.abc import Sequence
 from typing import Any
@@ -11,7 +11,17 @@ from torch import Tensor
 from spareline import Commit
 
 
+def reset_shared_experts(chunks: Sequence[Any]) -> None:
+    """Overlapped ones note how far their layer has got, and would refuse the next pass."""
+    for module in (it for chunk in chunks for it in chunk.modules()):
+        if (state := getattr(module, "_overlap_state", None)) is not None:
+            held = [it for it in vars(module) if it.startswith("cached_") or it == "gate_score"]
+            vars(module).update(dict.fromkeys(held), _overlap_state=type(state).IDLE)
+
+
 class ExpertBiases:
+    """Megatron moves a router's bias by one group's loads. It must follow those of all groups."""
+
     def __init__(self, chunks: Sequence[Any]) -> None:
         modules = (module for chunk in chunks for module in chunk.modules())
         routers = [it for it in modules if getattr(it, "expert_bias", None) is not None]

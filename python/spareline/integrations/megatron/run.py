@@ -16,7 +16,7 @@ from spareline.errors import refusal
 from spareline.heuristics import Check
 from spareline.integrations.megatron.buckets import EarlyBuckets
 from spareline.integrations.megatron.config import check_balanced, check_model, checked_optimizers
-from spareline.integrations.megatron.experts import ExpertBiases
+from spareline.integrations.megatron.experts import ExpertBiases, reset_shared_experts
 from spareline.integrations.megatron.weights import Weights
 from spareline.parallel import replica_group
 from spareline.state.schedules import Seekable
@@ -137,6 +137,7 @@ class MegatronRun(Run):
         except BaseException as error:
             # A schedule enters `no_sync` by hand, which would otherwise end in some later pass.
             traceback.clear_frames(error.__traceback__)
+            reset_shared_experts(self._chunks)
             raise
         finally:
             config.finalize_model_grads_func = finalize
