@@ -11,6 +11,7 @@ from torch.utils.data import DataLoader
 
 import huggingface_script
 import lightning_script
+from cluster import Cluster
 from spareline.integrations import huggingface
 from spareline.integrations.lightning import SparelineStrategy
 from test_huggingface import curves
@@ -157,3 +158,41 @@ def test_an_epoch_has_every_sample_and_every_step_once(stub, monkeypatch, tmp_pa
     share = 0 if takes == "everything" else 1
     assert (second.weight - share * first.weight).tolist() == [1] * 48
     assert (second.steps - share * first.steps).tolist() == [1] * 6 + [0] * 6
+
+
+FIRST_EVALUATION = """
+import sys, torch, transformers
+from spareline.integrations.huggingface import Trainer, TrainingArguments
+
+class Model(torch.nn.Linear):
+    def forward(self, labels):
+        return {"loss": -self.weight.sum()}
+
+class Keep(transformers.TrainerCallback):
+    def on_evaluate(self, args, state, control, metrics, **_):
+        torch.save([metrics["eval_loss"], model.weight.tolist()], f"{args.output_dir}/kept")
+
+torch.manual_seed(0)
+model, data = Model(1, 2, bias=False), [{"labels": 0}] * 8
+args = TrainingArguments(sys.argv[1], max_steps=1, eval_on_start=True, use_cpu=True)
+Trainer(model, args, None, data, data, callbacks=[Keep()]).train()
+"""
+CLIMB = """
+import torch, spareline
+
+torch.nn.init.zeros_((model := torch.nn.Linear(1, 2, bias=False)).weight)
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), 1.0))
+for batch in run.batches(lambda _: torch.ones(1), steps=3):
+    (-model(batch)).sum().backward()
+    run.step()
+"""
+
+
+def test_an_evaluation_before_training_has_the_weights_from_the_store(cluster: Cluster):
+    options, store = "--groups 1 --spares 0 --coordinators 1", cluster.dir / "store"
+    for code, origin in (CLIMB, ""), (FIRST_EVALUATION, f"--from-store {store} --weights-only"):
+        (script := cluster.out / "train.py").write_text(code)
+        cluster.launch(f"{options} {origin}", script, cluster.out)
+        cluster.finish()
+        cluster.dir = cluster.out / "second"
+    assert torch.load(cluster.out / "kept") == [-6, [[3], [3]]]

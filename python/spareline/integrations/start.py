@@ -14,14 +14,18 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
+from torch import nn
+
 from spareline import job
+from spareline._native import Origin
 from spareline.connection import host_name, setting
 from spareline.integrations.files import replace, sync
 from spareline.integrations.first_folder import common_places
+from spareline.integrations.first_weights import first_weights
 from spareline.parallel import replica_group
 
 _FIRST_SLOT = "g0r0"
@@ -46,6 +50,7 @@ class Start:
         #: Where the run keeps its checkpoints.
         self.store: str | None = None
         self._run_id: str | None = None
+        self._origin: Origin | None = None
         self._is_new_run = self._has_given_up = False
         self._notes: Counter[str] = Counter()
         self._is_candidate, self._has_lost = True, False
@@ -62,6 +67,12 @@ class Start:
             self._is_candidate = not any(self.folder.glob("claim-*"))
         return self._is_candidate
 
+    @property
+    def is_late(self) -> bool:
+        """Whether the run has had updates before this process has begun to train."""
+        has_claims = self.folder is not None and any(self.folder.glob("claim-*"))
+        return (has_claims or not self._is_new_run) and not self._follows_another()
+
     def elect(self, trainers_folder: str) -> None:
         is_decided = self.folder is not None or self._follows_another()
         if self._run_id is None or is_decided or "://" in trainers_folder:
@@ -76,6 +87,12 @@ class Start:
         if self._is_candidate and not self._had_joined and setting("COORDINATORS"):
             # It has opened the logs, so it should stay the main process.
             os.environ["SPARELINE_SLOT"] = _FIRST_SLOT
+
+    def with_first_weights(self, model: nn.Module) -> AbstractContextManager[None]:
+        """For an evaluation before training."""
+        if self._origin is None or self._origin.takes != "weights" or self._follows_another():
+            return nullcontext()
+        return first_weights(model, self._origin, is_new_run=self._is_new_run)
 
     def let_main_join_first(self) -> None:
         """Unless the launcher deals out the slots, the first process to join gets the first."""
@@ -166,6 +183,8 @@ class Start:
         status = _status()
         self._run_id = status.get("run_id")
         self.store = status.get("checkpoints", {}).get("store_location")
+        if origin := status.get("checkpoints", {}).get("origin"):
+            self._origin = Origin(json.dumps(origin))
         if self._had_joined:
             slots = {it["name"]: it["slot"] for it in status.get("hosts", ())}
             is_first = slots.get(host_name()) == {"group": 0, "rank": 0}

@@ -113,6 +113,14 @@ class Trainer(transformers.Trainer):
         folder = Path(output_dir or self.args.output_dir or "")
         return replace_model(folder, write, self._may_save, is_alone=self._loop is not None)
 
+    def evaluate(self, *args: Any, **kwargs: Any) -> Any:
+        # Outside `train`, this call would yet have to shard the model.
+        is_built = self.is_in_train or self.args.world_size == 1
+        if self._loop is not None or self._start is None or self.model is None or not is_built:
+            return super().evaluate(*args, **kwargs)
+        with self._start.with_first_weights(self.model):
+            return super().evaluate(*args, **kwargs)
+
     def evaluation_loop(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
         alone = partial(super().evaluation_loop, dataloader, *args, **kwargs)
         if (loop := self._loop) is None or not loop.is_running:

@@ -408,6 +408,7 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
         is_confirming_store: false,
         is_store_unchecked: false,
         store_location: run_state.spec().store.clone(),
+        origin: run_state.spec().origin.clone(),
         pinned_only_on_disks: (run_state.catalog().in_tier(run_state::Tier::Disks))
             .filter(|it| it.is_pinned && !it.is_durable() && run_state.spec().store.is_some())
             // A rollback pins a checkpoint that it could not read, and that may never come back.

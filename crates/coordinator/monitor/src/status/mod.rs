@@ -7,7 +7,7 @@ pub mod machines;
 use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::run_state::{Cause, CheckCounts, SkippedBatch};
 pub use spareline_coordinator_core::run_state::{Cordon, CordonedBy};
-use spareline_protocol::{Generation, GroupId, PlanEvent, RunEnd, Slot, Step};
+use spareline_protocol::{Generation, GroupId, Origin, PlanEvent, RunEnd, Slot, Step};
 use strum::{Display, IntoStaticStr, VariantArray};
 
 /// One coordinator's view of the run.
@@ -508,6 +508,9 @@ pub struct Checkpoints {
     /// Where the hosts find the store.
     #[serde(default)]
     pub store_location: Option<String>,
+    /// The checkpoint of another run that is this one's step 0.
+    #[serde(default)]
+    pub origin: Option<Origin>,
 }
 
 impl Checkpoints {
