@@ -1,10 +1,13 @@
 """Which process writes a trainer's files, where it writes them, and what a power cut leaves."""
 
 import csv
+import os
 import shutil
 import subprocess
 import sys
+import tempfile
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import lightning.pytorch as pl
@@ -22,6 +25,7 @@ import spareline
 from cluster import Cluster
 from cluster.power import Disk
 from spareline.integrations import huggingface
+from spareline.integrations.huggingface.checkpoints import replace_model
 from spareline.integrations.lightning import SparelineStrategy
 from spareline.integrations.start import Start
 from test_trainer_records import Climb, stub  # noqa: F401
@@ -393,3 +397,23 @@ def test_a_repeated_on_train_begin_adds_no_second_forward_hook(stub, monkeypatch
     trainer = huggingface_script.build(huggingface, tmp_path, [scale := Scale()], max_steps=4)
     trainer.train()
     assert list(trainer.model.lm_head._forward_hooks) == [scale.handle.id]
+
+
+def test_a_kill_between_two_shards_of_a_save_leaves_one_model(monkeypatch, tmp_path):
+    def save(value: float) -> None:
+        for parameter in (model := huggingface_script.build_model()).parameters():
+            torch.nn.init.constant_(parameter, value)
+        write = partial(model.save_pretrained, max_shard_size=model.get_memory_footprint() // 2)
+        replace_model(tmp_path, write, lambda: True, is_alone=True)
+
+    def replace_and_load(*paths, replace=os.replace) -> None:
+        replace(*paths)
+        loaded = transformers.AutoModelForCausalLM.from_pretrained(tmp_path)
+        found.append({it.mean().item() for it in loaded.parameters()})
+
+    save(1)
+    names, found = set(tmp_path.iterdir()), []
+    monkeypatch.setattr(os, "replace", replace_and_load)
+    save(2)
+    assert found[-1] == {2} and all(it in ({1}, {2}) for it in found)
+    assert set(tmp_path.iterdir()) == names

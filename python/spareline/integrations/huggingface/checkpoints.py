@@ -1,5 +1,6 @@
 """Lets the trainer's own code save and rotate its checkpoints, through the `Records`."""
 
+import json
 import os
 import re
 import shutil
@@ -20,7 +21,8 @@ from spareline.integrations.hooks import replaced
 from spareline.integrations.huggingface.loop import Loop
 
 _SCRATCH = "_spareline-model-"
-_SHARD = re.compile(r"model(-\d{5}-of-\d{5}\.safetensors|\.safetensors\.index\.json)")
+_INDEX = "model.safetensors.index.json"
+_SHARD = re.compile(r"model(-\d{5}-of-\d{5}(-\w{32})?\.safetensors|\.safetensors\.index\.json)")
 
 
 def replace_model(
@@ -34,10 +36,11 @@ def replace_model(
         write(str(scratch))
         sync(scratch)
         if may_save():  # This process may have been paused for long.
-            names = sorted(os.listdir(scratch))
+            names = sorted(os.listdir(scratch), key=lambda it: (it == _INDEX, it))
+            if _INDEX in names and (folder / _INDEX).exists():
+                _switch_shards(scratch, folder)
             for name in names:
                 move(scratch / name, folder / name)
-            for name in names:
                 sync(folder / name)
             for name in filter(_SHARD.fullmatch, set(os.listdir(folder)) - set(names)):
                 if any(it.startswith("model") for it in names):
@@ -47,6 +50,24 @@ def replace_model(
             raise
     finally:
         shutil.rmtree(scratch, ignore_errors=True)
+
+
+def _switch_shards(scratch: Path, folder: Path) -> None:
+    """The index gets the new shards under other names, until they all have their own."""
+    index = json.loads((scratch / _INDEX).read_bytes())
+    places, mark = index["weight_map"], uuid4().hex
+    interim = {it: f"{Path(it).stem}-{mark}.safetensors" for it in places.values()}
+    for name, other in interim.items():
+        try:
+            os.link(scratch / name, folder / other)
+        except OSError:  # A mounted bucket has no links.
+            shutil.copyfile(scratch / name, folder / other)
+        sync(folder / other)
+    index["weight_map"] = {key: interim[it] for key, it in places.items()}
+    # Through the scratch folder, which a process loses when another becomes the main one.
+    (staged := scratch / mark).write_text(json.dumps(index))
+    sync(staged)
+    sync(staged.replace(folder / _INDEX))
 
 
 @contextmanager
