@@ -417,3 +417,39 @@ def test_a_kill_between_two_shards_of_a_save_leaves_one_model(monkeypatch, tmp_p
     save(2)
     assert found[-1] == {2} and all(it in ({1}, {2}) for it in found)
     assert set(tmp_path.iterdir()) == names
+
+
+@pytest.mark.parametrize("way", ["clear", "rename", "move away", "overwrite"])
+def test_a_new_process_destroys_no_file_in_its_first_evaluation(stub, monkeypatch, tmp_path, way):
+    class Best(transformers.TrainerCallback):
+        def on_evaluate(self, args, state, control, **_):
+            self.cannot_be_passed_on = object()
+            if way == "clear":
+                shutil.rmtree(best)
+            elif way == "move away":
+                best.rename(tempfile.mkdtemp(dir=tmp_path))
+            best.mkdir(exist_ok=way in ("rename", "overwrite"))
+            with tempfile.TemporaryDirectory(dir=best) as scratch:
+                (staged := Path(scratch, "step")).write_text(str(state.global_step))
+                (os.replace if way == "rename" else shutil.copy)(staged, best / "step")
+
+    (best := tmp_path / "best").mkdir()
+    for step in 6, 7:
+        with stopping_after(monkeypatch, stub, step):
+            huggingface_script.build(huggingface, tmp_path, [Best()], eval_on_start=True).train()
+    assert [it.read_text() for it in best.iterdir()] == ["5"]
+
+
+def test_a_repeated_start_hook_clears_no_folder(stub, monkeypatch, tmp_path):
+    class Fresh(transformers.TrainerCallback):
+        def on_train_begin(self, args, state, control, **_):
+            if state.is_world_process_zero:
+                shutil.rmtree(exports, ignore_errors=True)
+                exports.mkdir()
+
+    exports = tmp_path / "exports"
+    for step in 1, 2:
+        with stopping_after(monkeypatch, stub, step):
+            huggingface_script.build(huggingface, tmp_path, [Fresh()]).train()
+        (exports / str(step)).touch()
+    assert len(list(exports.iterdir())) == 2

@@ -1,29 +1,15 @@
 """For a script's hook that is called in another process, or at another time, than under DDP."""
 
-import os
 from collections.abc import Iterable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import contextmanager
 from typing import Any
 from unittest.mock import patch
 
-import safetensors.torch
-import torch
 from torch import nn
 from torch.utils.hooks import RemovableHandle
 
 from spareline import Run
 from spareline.state.attributes import OF_EVERY_MODULE
-
-
-@contextmanager
-def keeping_files(model: nn.Module) -> Iterator[None]:
-    """The usual ways to replace saved weights do nothing."""
-    with ExitStack() as muted:
-        muted.enter_context(_keeping(torch, "save", "f"))
-        muted.enter_context(_keeping(safetensors.torch, "serialize_file", "filename"))
-        if hasattr(type(model), "save_pretrained"):
-            muted.enter_context(patch.object(type(model), "save_pretrained"))
-        yield
 
 
 @contextmanager
@@ -63,16 +49,3 @@ def _has_handles(value: object) -> bool:
     items: Any = value.values() if isinstance(value, dict) else value
     first = next(iter(items), None) if isinstance(value, list | tuple | dict) else value
     return isinstance(first, RemovableHandle)
-
-
-def _keeping(module: object, name: str, keyword: str) -> AbstractContextManager[object]:
-    """This function, whose second argument is a path, then replaces no file that has contents."""
-    plain = getattr(module, name)
-
-    def save(*args: Any, **kwargs: Any) -> None:
-        path: Any = args[1] if len(args) > 1 else kwargs.get(keyword)
-        exists = isinstance(path, str | os.PathLike) and os.path.isfile(path)
-        if not (exists and os.path.getsize(path)):
-            plain(*args, **kwargs)
-
-    return patch.object(module, name, save)

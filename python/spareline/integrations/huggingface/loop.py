@@ -41,8 +41,9 @@ from spareline.integrations.hooks import (
 from spareline.integrations.huggingface.arguments import check_prepared
 from spareline.integrations.huggingface.evaluation import SharedLoss
 from spareline.integrations.inputs import Inputs
+from spareline.integrations.kept_files import keeping_files
 from spareline.integrations.records import Records
-from spareline.integrations.repeats import keeping_files, undoing_changes
+from spareline.integrations.repeats import undoing_changes
 from spareline.integrations.start import Start
 from spareline.integrations.step_ends import StepEnds
 from spareline.state.extras import Counters

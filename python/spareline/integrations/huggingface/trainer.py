@@ -18,8 +18,8 @@ from spareline.integrations.huggingface.arguments import check_arguments, check_
 from spareline.integrations.huggingface.checkpoints import replace_model, saving_through
 from spareline.integrations.huggingface.early_hooks import EarlyHooks
 from spareline.integrations.huggingface.loop import Loop
+from spareline.integrations.kept_files import keeping_files
 from spareline.integrations.records import has_records
-from spareline.integrations.repeats import keeping_files
 from spareline.integrations.start import Start
 from spareline.world import data_parallel_size
 
@@ -175,8 +175,9 @@ class Trainer(transformers.Trainer):
         with ExitStack() as around:
             if self._loop is None:
                 self._show_who_is_main()
+            is_early = self._loop is None and hook in _MAIN_GROUP_HOOKS
             # A sharded model may be saved with collectives, which a new rank must repeat.
-            if self._loop is None and hook in _MAIN_GROUP_HOOKS and args.world_size == 1:
+            if is_early and args.world_size == 1:
                 assert self._start is not None
                 handler, hooks = copy(handler), scripts_hooks(handler.callbacks, hook)
                 early = EarlyHooks(self, self._start, hook, hooks)
@@ -187,7 +188,9 @@ class Trainer(transformers.Trainer):
                     if early.follow():
                         called = [it for it in called if not scripts_hooks([it], hook)]
                     handler.callbacks = called
-                    around.enter_context(keeping_files(handler.model))
+                    around.enter_context(keeping_files(handler.model, opens_logs=False))
+            elif is_early and self._start is not None and self._start.is_late:
+                around.enter_context(keeping_files(None, opens_logs=False))
             return type(handler).call_event(handler, hook, args, state, control, **kwargs)
 
     def _may_save(self) -> bool:

@@ -19,7 +19,8 @@ from spareline.heuristics import Check
 from spareline.integrations.encoding import decode, encode
 from spareline.integrations.files import replace
 from spareline.integrations.hooks import names_in, overrides, scripts_hooks
-from spareline.integrations.repeats import keeping_files, undoing_changes
+from spareline.integrations.kept_files import keeping_files
+from spareline.integrations.repeats import undoing_changes
 from spareline.integrations.start import Start
 
 _START_HOOKS = ("on_fit_start", "on_train_start")
