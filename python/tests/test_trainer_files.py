@@ -453,3 +453,30 @@ def test_a_repeated_start_hook_clears_no_folder(stub, monkeypatch, tmp_path):
             huggingface_script.build(huggingface, tmp_path, [Fresh()]).train()
         (exports / str(step)).touch()
     assert len(list(exports.iterdir())) == 2
+
+
+def test_a_new_main_process_has_what_setup_opens_on_rank_zero(stub, monkeypatch, tmp_path):
+    class Logging(pl.Callback):
+        def setup(self, trainer, module, stage):
+            if trainer.is_global_zero:
+                self.file = (tmp_path / "fit").open("a", buffering=1)
+
+        def on_train_batch_end(self, trainer, module, *_):
+            if trainer.is_global_zero:
+                print(trainer.global_step, end=module.separator, file=self.file, flush=True)
+
+    class Preparing(pl.Callback):
+        def setup(self, trainer, module, stage):
+            self.stage = stage
+            prepared.extend([stage] * trainer.is_global_zero)
+
+    class Model(lightning_script.Classifier):
+        def setup(self, stage):
+            if self.trainer.is_global_zero:
+                self.separator = ","
+
+    stub.is_owed, prepared = False, []
+    for step in 2, 4:
+        with stopping_after(monkeypatch, stub, step):
+            lightning_script.fit(lightning(tmp_path, Logging(), Preparing()), Model())
+    assert ((tmp_path / "fit").read_text(), prepared) == ("1,2,3,4,", ["fit"])

@@ -10,6 +10,7 @@ from typing import Any
 
 import torch
 from lightning.pytorch import Callback, LightningModule
+from lightning.pytorch.trainer.states import TrainerFn
 from safetensors.torch import load, save
 from torch import Tensor, nn
 
@@ -40,6 +41,10 @@ class StartHooks:
         both = self._trainer, self._module
         own = [it for it in callbacks if not type(it).__module__.startswith("lightning.")]
         calls: list[tuple[partial[None], bool]] = []
+        for owner in self._trainer.datamodule, *own, self._module:
+            if owner is not None and _lacks_what_setup_assigns(owner):
+                arguments = both if isinstance(owner, Callback) else ()
+                calls.append((partial(owner.setup, *arguments, stage=TrainerFn.FITTING), False))
         for hook in _START_HOOKS:
             calls += [
                 (partial(getattr(it, hook), *both), overrides(it, Callback, hook)) for it in own
@@ -146,6 +151,13 @@ def _is_log(value: object, before: object) -> bool:
     """The other ranks may have got a dummy in its place."""
     is_plain = value is before or isinstance(value, Tensor | nn.Module)
     return not is_plain and any(hasattr(type(value), it) for it in _LOGGING)
+
+
+def _lacks_what_setup_assigns(owner: Any) -> bool:
+    """It is not repeated without need, since it may rewrite the data that others are reading."""
+    assigned = (it.removesuffix("=") for it in names_in(owner.setup) if it.endswith("="))
+    is_scripts = bool(scripts_hooks([owner], "setup"))
+    return is_scripts and any(getattr(owner, it, None) is None for it in assigned)
 
 
 def _asks_rank(hook: Any) -> bool:
