@@ -13,3 +13,12 @@ Id: 9c8-step-9. The independent test of the PyTorch client showed it.
 **Cost.** With an `on_step`, up to three more readings of `state` in each step, and copies of its one-element tensors. Not timed. An exception in the repeat now ends the process, and is no longer only logged.
 
 **Rejected.** A copy of the whole state before each `on_step` would double an average's memory.
+
+## Tensors that the first call has taken away
+
+A repeat failed on a list that the first call had cleared. It also saved an average that it had assigned a second time after its last question.
+The host now holds on to those tensors until its next update, without a copy, and the repeat gets them back unless they were written to. The tests are in `test_hooks_that_borrow.py`.
+
+**Cost.** A script that asks for the main group and then assigns an average anew keeps the former one through the next pass.
+
+**Left.** A host that has only loaded the step lacks those tensors, and so a sharded group does without them. A repeat has no `grad`, since the next pass has reused that memory.

@@ -9,7 +9,7 @@ import spareline
 from spareline import launcher
 from spareline.state.state import State
 from test_repeated_work import climb, climber, run_of
-from trainer_faults import use_stub
+from trainer_faults import stopping_after, use_stub
 
 
 @pytest.fixture
@@ -58,6 +58,34 @@ def test_a_repeat_can_merge_into_frozen_weights(stub):
     assert saved == [1, 2, 3, 4, 5, 6]
 
 
+@pytest.mark.parametrize("asks_first", [False, True])
+def test_a_repeat_has_the_tensors_that_the_first_call_used_up(stub, asks_first: bool):
+    def on_step(commit) -> None:
+        if commit.step % 3:
+            return state["recent"].append(model.weight.detach().clone())
+        if asks_first and run.is_main:
+            print(run.is_main)
+        mean = torch.stack(state["recent"]).mean()
+        state["recent"].clear()
+        return saved.extend([mean.item()] * run.is_main)
+
+    stub.not_main_in, saved, model, state = {3}, [], climber(), {"recent": []}
+    climb(model, run := run_of(model, state={"it": state}, on_step=on_step))
+    assert saved == [1.5, 4.5]
+
+
+def test_a_repeat_assigns_an_average_once_after_its_last_question(stub):
+    def on_step(commit) -> None:
+        is_due = run.is_main and commit.step > 2
+        state["sum"] = state["sum"] + model.weight.detach()
+        if is_due:
+            saved.append(state["sum"][0].item())
+
+    stub.not_main_in, saved, model, state = {3}, [], climber(), {"sum": torch.zeros(2, 1)}
+    climb(model, run := run_of(model, state={"it": state}, on_step=on_step))
+    assert saved == [6, 10, 15, 21]
+
+
 def test_a_repeat_that_lacks_what_the_first_call_used_up_ends_no_process(stub, monkeypatch):
     def on_step(commit) -> None:
         if commit.step % 3:
@@ -66,7 +94,10 @@ def test_a_repeat_that_lacks_what_the_first_call_used_up_ends_no_process(stub, m
             mean, state["recent"] = torch.stack(state["recent"]).mean(), []
             saved.extend([mean.item()] * run.is_main)
 
-    stub.not_main_in, saved, reports, model, state = {3}, [], [], climber(), {"recent": []}
+    saved, model, state = [], climber(), {"recent": []}
+    with stopping_after(monkeypatch, stub, 3):
+        climb(model, run := run_of(model, state={"it": state}, on_step=on_step))
+    stub.is_owed, saved, reports, model, state = True, [], [], climber(), {"recent": []}
     monkeypatch.setattr(launcher, "report", reports.append)
     climb(model, run := run_of(model, state={"it": state}, on_step=on_step))
     assert saved == [4.5]

@@ -16,6 +16,7 @@ from spareline import launcher
 from spareline._native import Host, SparelineError, Task, has_caught_sigterm
 from spareline.errors import GroupBroken
 from spareline.training.repeated_hook import Kept, RepeatedHook, Yes
+from spareline.training.small_state import SmallState
 from spareline.training.trainer import Trainer
 
 #: A new main process may have to open its loggers, perhaps only at its first logging interval. So
@@ -144,7 +145,11 @@ class FollowUp:
         trainer = self._trainer
         assert trainer.setup.on_step is not None
         with closing(Kept(trainer)) as kept, trainer.updating():
-            repeat = RepeatedHook(trainer, kept, trainer.figures_of(step).get("moments", ()))
+            moments = [*map(SmallState.decode, trainer.figures_of(step).get("moments", ()))]
+            # A rank that has only loaded the step would take another way than its mates.
+            if trainer.commit and trainer.commit.log_step == step and trainer.sharding is None:
+                moments = trainer.update.hook.with_own_tensors(moments)
+            repeat = RepeatedHook(trainer, kept, moments)
             try:
                 repeat.rewind()
                 self._repeat = repeat

@@ -1,7 +1,8 @@
 """Gives a second call of `on_step` the state that the first one had.
 
 The numbers in the state go back to where that call found them, so the script decides as it did
-then. No host keeps the earlier values of larger tensors. Those stay as the first call left them:
+then. So do the tensors that it has taken out of the state, or has replaced after its question.
+No host keeps the earlier values of other tensors. Those stay as the first call left them:
 the script's writes to its averages are left out, and any other change is undone when it asks who is
 the main one. Neither holds for weights that the script swaps or backs up, since it puts those back.
 """
@@ -63,14 +64,12 @@ class Yes(int):
 class RepeatedHook(TorchFunctionMode):
     """A context manager for that call. `moments` are those that `StepHook` has noted."""
 
-    def __init__(self, trainer: Trainer, kept: Kept, moments: Sequence[Any]) -> None:
+    def __init__(self, trainer: Trainer, kept: Kept, moments: Sequence[SmallState]) -> None:
         super().__init__()
         self._state, self._known, self._kept = trainer.state, trainer.known, kept
-        self._at_end = SmallState.of(self._state)
+        self._at_end = SmallState.of(self._state)._replace(large={})
         # A checkpoint of an earlier version has none.
-        self._at_start, *self._at_question = [*map(SmallState.decode, moments)] or [
-            self._at_end
-        ] * 2
+        self._at_start, *self._at_question = moments or [self._at_end] * 2
         self.must_ask, self.has_asked = len(moments) > 1, False
         #: The memory of the tensors to which the script cannot write.
         self._held: set[int] = set()
@@ -83,6 +82,8 @@ class RepeatedHook(TorchFunctionMode):
             self._weights.setdefault(storage_address(local(weight)), []).append(weight)
         #: Those that it has overwritten with an average, and their digests before.
         self._swapped: dict[int, tuple[Tensor, int]] = {}
+        #: The tensors that have their earlier values until the script replaces them.
+        self._lent: list[Tensor] = []
         #: How many `writable` blocks are open.
         self._depth = 0
 
@@ -99,7 +100,7 @@ class RepeatedHook(TorchFunctionMode):
                 self._kept.restore()
         if self._at_question:
             with self.writable():
-                self._at_question.pop().put_into(self._state)
+                self._return_to(self._at_question.pop())
         self.has_asked = True
 
     def has_counted_twice(self) -> bool:
@@ -129,7 +130,15 @@ class RepeatedHook(TorchFunctionMode):
             now = SmallState.of(self._state)
             self._at_end.put_into(self._state, is_start=True)
             yield
-            now.put_into(self._state)
+            gone = now.with_tensors_gone_from(self._state.extras.read(), also_replaced=False).large
+            lent = set(map(Tensor.data_ptr, self._lent))
+            unreplaced = {k: it for k, it in now.large.items() if it[0].data_ptr() in lent}
+            self._return_to(now._replace(large={**gone, **unreplaced}))
+
+    def _return_to(self, moment: SmallState) -> None:
+        moment.put_into(self._state)
+        large = SmallState.of(self._state).large if moment.large else {}
+        self._lent = [it for path, (it, _) in large.items() if path in moment.large]
 
     def __torch_function__(
         self, func: Any, types: object, args: Sequence[Any] = (), kwargs: Any = None

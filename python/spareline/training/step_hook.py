@@ -61,6 +61,13 @@ class StepHook:
         finally:
             self._is_running = False
         self._ever_changed |= changed()
+        # An average that was replaced before the question is put right there, without a copy.
+        now = state.extras.read() if self.has_work else {}
+        self._moments = [
+            it.with_tensors_gone_from(now, also_replaced=index > 0)
+            for index, it in enumerate(self._moments)
+            if self.has_work
+        ]
 
     def note_question(self) -> None:
         """The script asks whether this is the main group."""
@@ -71,6 +78,11 @@ class StepHook:
     def moments(self) -> list[SmallState]:
         """For a second call. Ask for them when the update is over."""
         return [it.on_cpu(self._state) for it in self._moments if self.has_work]
+
+    def with_own_tensors(self, moments: list[SmallState]) -> list[SmallState]:
+        """Adds what the latest call has taken out of the state."""
+        pairs = zip(moments, self._moments, strict=False)
+        return [it._replace(large=own.large) for it, own in pairs] or moments
 
     def _versions(self) -> dict[str, int]:
         live = {k: getattr(*place) for k, place in self._state.buffers.places.items()}
