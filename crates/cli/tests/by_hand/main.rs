@@ -6,6 +6,7 @@ mod changes;
 mod changing_store;
 mod checkpoints;
 mod clock;
+mod clones;
 mod cluster;
 mod command;
 mod drains;

@@ -136,7 +136,7 @@ impl Gated {
             }
             Self::EntriesMissing { .. } => {
                 "start a coordinator whose disk is newer; if there is none, `spareline \
-                 accept-loss` gives up the missing steps"
+                 accept-loss` gives up the missing steps; a clone of the run needs a store of its own"
             }
             Self::Forked => "wait: the leader steps down, and the status then names the remedy",
             Self::Superseded => "stop one of the two for good, then restart the other",

@@ -1,13 +1,13 @@
 //! Reads the store, which can show that a log is behind or that a run is not new.
 //!
 //! This has a thread of its own, so that a slow store or a large manifest never delays a step. It
-//! writes only the folder of a new store, and the run's record: for `spareline init`, and after a
-//! rewind, when no host may be there to do it.
+//! writes only the folder of a new store, the marks of the log's progress, and the run's record: for
+//! `spareline init`, and after a rewind, when no host may be there to do it.
 
-use std::{io, sync::Arc, thread, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, thread, time::Duration};
 
 use spareline_node::Hooks;
-use spareline_protocol::{Refusal, RunId, RunRecord, RunSpec};
+use spareline_protocol::{LogId, Refusal, RunId, RunRecord, RunSpec};
 use spareline_store::{RunIndex, Store, StoreError, StoredRun};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -35,6 +35,8 @@ enum Task {
     Check { question: StoreRequest, asker: oneshot::Sender<Reply> },
     /// Replace the run's record with this one.
     Amend(RunRecord),
+    /// See [`Store::mark`].
+    Mark { run: RunId, committed: LogId, checked: BTreeSet<LogId> },
 }
 
 struct Watcher {
@@ -79,6 +81,15 @@ impl StoreWatch {
     pub fn amend(&self, record: RunRecord) {
         let _ = self.0.try_send(Task::Amend(record));
     }
+
+    /// Marks an entry as committed, unless other work is waiting. The log must have been checked
+    /// against `stored`.
+    pub fn mark(&self, stored: &StoredRun, committed: LogId) {
+        if self.0.capacity() == CHECKS_WAITING_MAX {
+            let checked = stored.log_ids.clone();
+            let _ = self.0.try_send(Task::Mark { run: stored.id, committed, checked });
+        }
+    }
 }
 
 impl Watcher {
@@ -114,6 +125,13 @@ impl Watcher {
                     // The status warns for as long as the record is out of date.
                     if let Err(error) = self.amend(&record).await {
                         tracing::debug!(%error, "cannot write the run's record");
+                    }
+                }
+                Ok(Some(Task::Mark { run, committed, checked })) => {
+                    if let Ok(Some(store)) = self.open(Store::open)
+                        && let Err(error) = store.mark(run, committed, &checked).await
+                    {
+                        tracing::debug!(%error, "cannot mark the log's progress in the store");
                     }
                 }
                 Ok(None) => return,
@@ -251,7 +269,7 @@ pub fn already_stored(spec: &RunSpec, run: &StoredRun) -> Refusal {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{LogId, Origin, Step};
+    use spareline_protocol::{Origin, Step};
 
     use super::*;
 

@@ -14,6 +14,7 @@ use spareline_protocol::{LogId, RunId, RunRecord, Step};
 use super::{
     listing::Listed,
     manifest::{check_checksum, with_checksum},
+    marks::{name_of, parse_log_id},
     store::{Store, StoreError, unavailable},
     umask::{bits_of_writers, lets_all_write},
 };
@@ -32,7 +33,7 @@ pub struct StoredRun {
     pub origin: Option<RunId>,
     /// The step of its latest checkpoint, if it has one.
     pub step: Option<Step>,
-    /// The log entries that its manifests and its record prove to be committed. All are needed, not
+    /// The log entries that its manifests, record and marks prove to be committed. All are needed, not
     /// only the latest: a log that lost entries and continued has newer entries than those it lost.
     pub log_ids: BTreeSet<LogId>,
     /// Its record, if that can be read.
@@ -89,7 +90,7 @@ impl RunIndex {
         // After an accepted loss, the highest step need not be the latest in the log.
         let manifests = self.0.values().filter(|run| run.id == id);
         let latest = manifests.clone().max_by_key(|run| &run.log_ids);
-        let path = store.latest_record(id).await?;
+        let (path, marks) = (store.latest_record(id).await?, store.marks(id).await?);
         let (record, of_record) = match store.read_record(path.as_ref()).await {
             Err(StoreError::Damaged(_)) if latest.is_some() => (None, None),
             Err(error) if latest.is_none() => return Err(error),
@@ -97,7 +98,7 @@ impl RunIndex {
             record => (record.ok().flatten(), path.and_then(|it| log_id_in(it.filename()?)?)),
         };
         let log_ids = manifests.flat_map(|run| run.log_ids.iter().copied());
-        let log_ids = log_ids.chain(of_record).collect();
+        let log_ids = log_ids.chain(of_record).chain(marks).collect();
         let (step, failure) = unread.unzip();
         match (latest, damage.or(failure.filter(|_| record.is_none()))) {
             (None, Some(error)) => Err(error),
@@ -199,7 +200,7 @@ fn decode(bytes: &[u8]) -> Result<RunRecord, String> {
 /// Each version of a record has a name of its own. A host may be paused in the middle of a write,
 /// and must not replace a later version when it wakes.
 fn record_path(record: &RunRecord) -> Path {
-    let version = record.log_id.map(|it| format!("term-{}-index-{}.", it.term, it.index));
+    let version = record.log_id.map(|it| format!("{}.", name_of(it)));
     Path::from(format!("{}/{}{RECORD}", record.run, version.unwrap_or_default()))
 }
 
@@ -208,7 +209,5 @@ fn log_id_in(name: &str) -> Option<Option<LogId>> {
     if name == RECORD {
         return Some(None);
     }
-    let version = name.strip_suffix(RECORD)?.strip_prefix("term-")?.strip_suffix('.')?;
-    let (term, index) = version.split_once("-index-")?;
-    Some(Some(LogId { term: term.parse().ok()?, index: index.parse().ok()? }))
+    parse_log_id(name.strip_suffix(RECORD)?.strip_suffix('.')?).map(Some)
 }

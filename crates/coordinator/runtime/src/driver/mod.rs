@@ -78,6 +78,8 @@ pub struct Driver {
     /// What `update_run_record` last acted on, and when: whether the store's record was right, and
     /// the number of rewinds.
     record_task: Option<((Option<bool>, usize), Instant)>,
+    /// When the store was last told of a commit.
+    marked_at: Option<Instant>,
     /// The ending that the folder has the time of.
     known_ending: Option<LogId>,
     known_groups: Option<u32>,
@@ -143,6 +145,7 @@ impl Driver {
             end_news: EndNews::default(),
             startup: Startup::default(),
             record_task: None,
+            marked_at: None,
             known_ending: None,
             known_groups: None,
             first_term: None,
@@ -199,6 +202,7 @@ impl Driver {
                 }
             }
             self.update_run_record().await;
+            self.mark_progress();
             self.remember_ending();
             self.remember_groups();
             self.remember_first_term();
