@@ -9,7 +9,7 @@ In each of the other three, two situations give the leader the same reports and 
 
 A process that is still importing PyTorch has sent nothing. Without [a launcher's word](bugs/a-stop-does-not-wait-for-hosts-that-are-starting.md), a run whose hosts are starting therefore looks the same as one whose hosts are gone.
 A stop of the second must end, since that is how such a run is rewound, and any wait that ends is too short for some start. To wait `final_save_s` in every such stop would help the quicker starts, and would cost two minutes in each stop of a run without hosts.
-We kept the quick stop, which `a_stop_does_not_wait_for_hosts_that_nobody_starts_or_that_it_does_not_need` demands. It says that it has not saved, and the next start replays.
+We first kept the quick stop. [Now a stop waits](bugs/9c8-K8-a-stop-ends-before-workers-join.md), and `--now` is the quick one.
 
 ## A disk that stays full
 

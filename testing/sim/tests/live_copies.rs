@@ -184,12 +184,11 @@ fn a_lone_group_on_a_narrow_link_loses_no_step_with_its_machine() {
 }
 
 #[test]
-#[should_panic(expected = "9c8-K8")]
 fn a_stop_waits_for_hosts_that_start_without_a_launcher() {
     let mut world = at_step(with_store(2), 1, 3);
     black_out(&mut world, |_| (Disk::Kept, SECOND * 20));
     world.run_for(SECOND * 5).unwrap();
-    assert_eq!(stop(&mut world), None, "9c8-K8");
+    assert_eq!(stop(&mut world), None);
 }
 
 #[test]

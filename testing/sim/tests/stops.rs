@@ -573,7 +573,7 @@ fn hosts_that_start_again_during_the_replay_of_a_stop_get_time_for_it() {
 }
 
 #[test]
-fn a_stop_does_not_wait_for_hosts_that_nobody_starts_or_that_it_does_not_need() {
+fn a_stop_does_not_wait_for_absent_hosts_if_it_is_hurried_or_does_not_need_them() {
     for is_saved in [false, true] {
         let mut world = at_step_3(Shape::plain(2, 1));
         world.command(Command::Hold { after: None });
@@ -587,7 +587,7 @@ fn a_stop_does_not_wait_for_hosts_that_nobody_starts_or_that_it_does_not_need() 
         if is_saved {
             world.command(Command::HostsStarting);
         }
-        world.command(Command::Stop);
+        world.command(if is_saved { Command::Stop } else { Command::StopNow });
         assert_eq!(world.run_until(secs(4), has_ended), Ok(true), "{is_saved}");
     }
 }

@@ -104,6 +104,9 @@ pub enum Command {
         /// code after its loop
         #[arg(long)]
         preempt: bool,
+        /// Wait neither for the step in flight nor for absent hosts, even if the last step stays unsaved
+        #[arg(long, conflicts_with = "preempt")]
+        now: bool,
         #[command(flatten)]
         options: Options,
     },
@@ -132,7 +135,7 @@ pub struct Options {
 }
 
 pub fn run(command: Command) -> anyhow::Result<Exit> {
-    use spareline_protocol::Command::{Hold, HoldLater, Plan, Preempt, Resume, Stop};
+    use spareline_protocol::Command::{Hold, HoldLater, Plan, Preempt, Resume, Stop, StopNow};
 
     runtime::block_on(async {
         match command {
@@ -218,7 +221,8 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                     |status: &Status| matches!(status.state, State::Training | State::Reduced);
                 options.send(Resume, "the run may go on", trains).await
             }
-            Command::Stop { preempt, options } => {
+            Command::Stop { now: true, options, .. } => stop(&options, StopNow).await,
+            Command::Stop { preempt, options, .. } => {
                 stop(&options, if preempt { Preempt } else { Stop }).await
             }
             Command::AcceptLoss { yes, cluster } => accept_loss(&cluster.client()?, yes).await,

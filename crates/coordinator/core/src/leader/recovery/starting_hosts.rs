@@ -1,4 +1,6 @@
-//! The hosts that launchers are starting, which a stop waits for if it cannot save without them.
+//! The hosts that may be starting, which a stop waits for if it cannot save without them.
+//!
+//! A process sends nothing before it joins, so any absent host may be one.
 
 use spareline_protocol::{Now, Timeouts};
 
@@ -11,13 +13,15 @@ use crate::{
 pub(super) struct StartingHosts {
     expected_until: Now,
     awaited_since: Option<Now>,
+    /// Whether the latest stop waits only for the hosts that launchers tell of.
+    pub is_hurried: bool,
 }
 
 impl StartingHosts {
     /// The launchers have yet to speak to a new leader.
     pub fn new(now: Now, run_state: &RunState) -> Self {
         let expected_until = now + Timeouts::launcher_poll(run_state.spec().slot_count()) * 2;
-        Self { expected_until, awaited_since: None }
+        Self { expected_until, awaited_since: None, is_hurried: false }
     }
 
     /// A launcher on a busy machine may miss some polls.
@@ -36,11 +40,14 @@ impl StartingHosts {
         let tier = if run_state.spec().store.is_some() { Tier::Store } else { Tier::Disks };
         let saved =
             run_state.steps().rewinds().resumes_at(catalog.newest_in(tier).unwrap_or_default());
-        view.now < self.expected_until
+        let is_announced = view.now < self.expected_until;
+        // A checkpoint needs two hosts, or one and the store.
+        let lacks_second = run_state.assignments().hosts().len() < 2
+            && (is_announced || tier == Tier::Disks && run_state.spec().slot_count() > 1);
+        (is_announced || !self.is_hurried)
             && saved < run_state.committed()
             && !run_state.is_job_ending()
-            // A checkpoint needs two hosts.
-            && (!view.has_hosts_for_quorum() || run_state.assignments().hosts().len() < 2)
+            && (!view.has_hosts_for_quorum() || lacks_second)
             && view.now <= *self.awaited_since.get_or_insert(view.now) + view.timeouts().final_save
     }
 }
