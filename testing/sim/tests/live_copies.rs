@@ -214,3 +214,27 @@ fn a_lone_worker_without_a_store_does_not_train_on_for_ever_unsaved() {
     world.run_for(MINUTE * 5).unwrap();
     assert!(!trains(&mut world, 3, MINUTE), "9c8-K70");
 }
+
+#[test]
+fn a_cut_off_group_without_a_store_waits_for_its_overdue_checkpoint() {
+    for (severs, is_stopped) in [(true, false), (false, false), (true, true)] {
+        let mut shape = Shape { compute_time: SECOND * 2, ..with_store(2) };
+        shape.spec.store = None;
+        (shape.spec.timeouts.boot_wait, shape.spec.timeouts.final_save) = (MINUTE, SECOND * 10);
+        let mut world = at_step(shape, 1, 3);
+        let [lone, other] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+        world.inflict(Fault::Crash { node: other, disk: Disk::Kept, loses_power: false }, SECOND);
+        let cut = Fault::Cut { from: vec![other], to: vec![lone], is_one_way: false, severs };
+        world.inflict(cut, NEVER);
+        world.run_for(MINUTE * 2).unwrap();
+        assert!(!trains(&mut world, 1, MINUTE * 2), "{severs}");
+        assert!(world.status().unwrap().warnings.iter().any(|it| it.contains("long overdue")));
+        if is_stopped {
+            assert!(stop(&mut world).is_some());
+        } else {
+            world.heal();
+            assert!(trains(&mut world, 3, MINUTE * 5), "{severs}");
+            assert_eq!(world.status().unwrap().restores, 0);
+        }
+    }
+}

@@ -7,6 +7,7 @@
 mod absences;
 mod cluster_view;
 mod confirmation;
+mod deadline;
 mod departures;
 mod inventories;
 mod jobs;
@@ -85,6 +86,7 @@ pub struct CheckpointManager {
     /// if a restore has put the run behind an earlier request.
     wanted: BTreeSet<Step>,
     saves_overtaken: u32,
+    deadline: deadline::Deadline,
     /// Since when saves have wanted a second copy in vain, and no host has made any.
     lacks_copies_since: Option<Now>,
     /// When a paused run may try to save again. A run that trains tries again at its next step.
@@ -157,6 +159,7 @@ impl CheckpointManager {
             save_requested: false,
             wanted: BTreeSet::new(),
             saves_overtaken: 0,
+            deadline: <_>::default(),
             lacks_copies_since: None,
             retry_at: now,
             unavailable: BTreeSet::new(),
@@ -334,6 +337,7 @@ impl CheckpointManager {
         self.committed = Some(cluster.committed);
         if self.restore.replace(cluster.restore) != Some(cluster.restore) {
             self.saves.clear();
+            self.deadline = <_>::default();
             self.load_sources = LoadSources::default();
             self.search.iter_mut().for_each(|search| search.candidate = None);
             // An operator who has rewound a halted run may have repaired the store first.
@@ -373,6 +377,7 @@ impl CheckpointManager {
             self.move_shards_off_leavers(now, cluster);
         }
         self.advance_saves(now, cluster);
+        self.check_deadline(now, cluster);
         self.prefetch(cluster, actions);
         self.advance_load(now, cluster, actions);
         self.tidy_after_search(cluster, actions);

@@ -70,7 +70,19 @@ impl Storage {
 
     /// Whether the round in flight waits for a disk, although every participant has voted.
     pub fn delays_commit(&self, view: View) -> bool {
-        self.sums.delays_commit(view) || self.disk_failures.delays_commit(view, &self.sums.writes)
+        self.sums.delays_commit(view)
+            || self.disk_failures.delays_commit(view, &self.sums.writes)
+            || self.is_held_by_deadline(view)
+    }
+
+    /// Whether no step may commit until an overdue save has its copies. A hold or a stop gets its last steps.
+    fn is_held_by_deadline(&self, view: View) -> bool {
+        let run_state = view.run_state;
+        self.checkpoints.is_copying_past_deadline()
+            && !view.is_paused()
+            && run_state.position() == run_state.committed()
+            && !run_state.is_finish_due()
+            && run_state.hold().is_none_or(|it| it.after > run_state.committed().next().next())
     }
 
     /// Begins a save if one is due after the step that has just been announced.
@@ -144,7 +156,16 @@ impl Storage {
                 run_state.position().next()
             )
         });
-        stuck.into_iter().chain(self.sums.warnings(view)).chain(self.durability.warning(run_state))
+        let unsaved = self.is_held_by_deadline(view).then(|| {
+            "checkpoints are long overdue, so no step commits until a second host has copied one; \
+             check the hosts' links and disks"
+                .into()
+        });
+        stuck
+            .into_iter()
+            .chain(unsaved)
+            .chain(self.sums.warnings(view))
+            .chain(self.durability.warning(run_state))
     }
 
     pub fn with_cluster<T>(
