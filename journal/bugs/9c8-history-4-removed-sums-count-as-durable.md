@@ -13,4 +13,5 @@ A file that is absent or damaged leaves the host's list. The durable step then f
 
 **Cost.** One more thread, and those reads.
 
-**What is left.** A file whose reads fail with an I/O error may be intact, and still counts.
+**I/O errors.** A file whose reads fail may be intact, so it stays listed and a replay waits for it. After three failed reads in a row, the host's files up to its step count as no copies, until it is read or retired. That costs one save.
+The tests are `a_file_that_keeps_failing_is_reported_until_it_can_be_read` and `files_that_keep_failing_are_no_copies_until_they_can_be_read`.

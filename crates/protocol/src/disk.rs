@@ -88,6 +88,8 @@ pub enum SumDiskEvent {
     },
     /// These files were listed or written, and have since been removed or damaged by something else.
     Lost(Vec<SumFile>),
+    /// See [`SumReport::Failing`](crate::SumReport::Failing).
+    Failing(Option<Step>),
     /// The answer to [`SumDiskTask::Read`].
     Read {
         /// As in the task.

@@ -175,4 +175,7 @@ pub enum SumReport {
         /// Whether it has got further than at its last such report, so that holders are only slow.
         has_progressed: bool,
     },
+    /// The latest step of which a file keeps failing its reads, if there is one. A replay still tries
+    /// the host's files up to that step, but they do not count as copies.
+    Failing(Option<Step>),
 }

@@ -1,4 +1,4 @@
-//! Notices stored sums that have been removed or damaged, so that they no longer count as copies.
+//! Notices stored sums that are removed, damaged or unreadable, so that they no longer count as copies.
 //!
 //! It has a thread of its own, because a commit may be waiting for the sum store's.
 
@@ -12,7 +12,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use spareline_protocol::{ReadFailure, SumFile};
+use spareline_protocol::{ReadFailure, Step, SumDiskEvent, SumFile};
 
 use crate::{shard_store::stamp::Stamp, sum_file};
 
@@ -22,6 +22,7 @@ const LOOK_GAP_PER_FILE: Duration = Duration::from_micros(500);
 const READ_BYTES_PER_S: f64 = 32e6;
 /// A file whose stamp has not changed is read at most this often.
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(600);
+const FAILING_AFTER_READS: u32 = 3;
 
 /// A finished file, and how it looked when it was last taken to be sound.
 #[derive(Clone, PartialEq)]
@@ -30,22 +31,29 @@ pub struct Watched {
     stamp: Option<Stamp>,
     /// When this process has last written it or tried to read it.
     checked_at: Option<Instant>,
+    /// How many reads in a row have failed in a way that shows nothing.
+    failed_reads: u32,
 }
 
 impl Watched {
     pub fn new(path: PathBuf, checked_at: Option<Instant>) -> Self {
-        Self { stamp: Stamp::of(&path), path, checked_at }
+        Self { stamp: Stamp::of(&path), path, checked_at, failed_reads: 0 }
     }
 }
 
 pub struct Scrub {
     files: Mutex<BTreeMap<SumFile, Watched>>,
-    on_lost: Box<dyn Fn(Vec<SumFile>) + Send + Sync>,
+    failing_until: Mutex<Option<Step>>,
+    report: Box<dyn Fn(SumDiskEvent) + Send + Sync>,
 }
 
 impl Scrub {
-    pub fn new(on_lost: impl Fn(Vec<SumFile>) + Send + Sync + 'static) -> Arc<Self> {
-        Arc::new(Self { files: Mutex::default(), on_lost: Box::new(on_lost) })
+    pub fn new(report: impl Fn(SumDiskEvent) + Send + Sync + 'static) -> Arc<Self> {
+        Arc::new(Self {
+            files: Mutex::default(),
+            failing_until: Mutex::default(),
+            report: Box::new(report),
+        })
     }
 
     /// Scrubs until it is dropped.
@@ -74,38 +82,52 @@ impl Scrub {
         let files = self.files.lock().clone();
         let mut due = Vec::from_iter(files.iter().filter_map(|(&name, known)| {
             let now = Watched::new(known.path.clone(), Some(Instant::now()));
-            let is_fresh = known.checked_at.is_some_and(|at| at.elapsed() < READ_AGAIN_AFTER);
+            let is_fresh = known.failed_reads == 0
+                && known.checked_at.is_some_and(|at| at.elapsed() < READ_AGAIN_AFTER);
             (now.stamp.is_none() || now.stamp != known.stamp || !is_fresh)
                 .then_some((name, known, now))
         }));
         due.sort_by_key(|(_, known, now)| {
-            (now.stamp.is_some(), now.stamp == known.stamp, known.checked_at)
+            let is_news = known.failed_reads < FAILING_AFTER_READS;
+            let is_suspect = is_news && (now.stamp.is_none() || known.failed_reads > 0);
+            (!is_suspect, now.stamp == known.stamp, known.checked_at)
         });
 
         let until = Instant::now() + LOOK_GAP;
         let read = due.into_iter().take_while(|_| Instant::now() < until);
         let read =
-            Vec::from_iter(read.map(|(name, known, now)| (name, known, is_lost(name, &now), now)));
+            Vec::from_iter(read.map(|(name, known, now)| (name, known, failure(name, &now), now)));
 
         // The report leaves under the lock, so that it cannot follow that of a new file of the same name.
         let (mut current, mut lost) = (self.files.lock(), Vec::new());
-        for (name, known, is_lost, now) in read {
+        for (name, known, failure, mut now) in read {
             if current.get(&name) == Some(known) {
+                match failure {
+                    Some(ReadFailure::Unknown) => now.failed_reads = known.failed_reads + 1,
+                    Some(_) => lost.push(name),
+                    None => {}
+                }
                 current.insert(name, now);
-                lost.extend(is_lost.then_some(name));
             }
         }
         if let Some(first) = lost.first() {
             tracing::warn!(step = %first.step, files = lost.len(), "stored sums are gone or damaged");
             lost.iter().for_each(|name| drop(current.remove(name)));
-            (self.on_lost)(lost);
+            (self.report)(SumDiskEvent::Lost(lost));
+        }
+        let failing = current.iter().filter(|it| it.1.failed_reads >= FAILING_AFTER_READS);
+        let until = failing.map(|it| it.0.step).max();
+        if std::mem::replace(&mut *self.failing_until.lock(), until) != until {
+            if let Some(step) = until {
+                tracing::warn!(%step, "stored sums cannot be read");
+            }
+            (self.report)(SumDiskEvent::Failing(until));
         }
         files.len() as u32
     }
 }
 
-fn is_lost(name: SumFile, file: &Watched) -> bool {
+fn failure(name: SumFile, file: &Watched) -> Option<ReadFailure> {
     let pace = |bytes| thread::sleep(Duration::from_secs_f64(bytes as f64 / READ_BYTES_PER_S));
-    sum_file::scrub(&file.path, name, pace)
-        .is_err_and(|it| ReadFailure::from(&it) != ReadFailure::Unknown)
+    sum_file::scrub(&file.path, name, pace).err().map(|it| ReadFailure::from(&it))
 }

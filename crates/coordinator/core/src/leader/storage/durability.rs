@@ -114,8 +114,8 @@ fn copies_after(view: View, holders: &SumHolders, saved: Step) -> BTreeMap<Step,
     let sites = Vec::from_iter(run_state.assignments().hosts().map(|(host, _)| site(host)));
     let spread = Spread::of(run_state.spec().hosts_per_group, sites.iter().copied());
     let judge = |spans: &[(HostId, &SumSpan)], step, writers: u32| {
-        let held =
-            spans.iter().filter(|it| it.1.file(step).is_some()).map(|it| sites[it.0.index()]);
+        let readable = spans.iter().filter(|it| step >= holders.readable_from(it.0));
+        let held = readable.filter(|it| it.1.file(step).is_some()).map(|it| sites[it.0.index()]);
         match held.clone().count() as u32 {
             0 => Copies::Missing,
             count if count >= writers.min(2) && spread.is_met_by(held) => Copies::Apart,
@@ -130,7 +130,9 @@ fn copies_after(view: View, holders: &SumHolders, saved: Step) -> BTreeMap<Step,
         let ((first, sum), (last, _)) = (steps[0], steps[steps.len() - 1]);
         for file in run_state.spec().ranks().flat_map(|rank| sum.files(first, rank)) {
             let spans = at_hand.get(&stripe_of(file)).map_or(&[][..], Vec::as_slice);
-            let edges = spans.iter().flat_map(|(_, it)| [it.first.step, it.last.next()]);
+            let edges = spans.iter().flat_map(|&(host, it)| {
+                [it.first.step, it.last.next(), holders.readable_from(host)]
+            });
             let mut from = first;
             while from <= last {
                 let until = edges.clone().filter(|&it| it > from).fold(last.next(), Step::min);
@@ -145,4 +147,37 @@ fn copies_after(view: View, holders: &SumHolders, saved: Step) -> BTreeMap<Step,
         worst.range_mut(from..until).for_each(|(_, it)| *it = copies.min(*it));
     }
     worst
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::{StoredLane, SumReport};
+
+    use super::*;
+    use crate::{
+        leader::testing::{Cluster, NOW},
+        run_state::{Entry, WrittenSum},
+    };
+
+    #[test]
+    fn files_that_keep_failing_are_no_copies_until_they_can_be_read() {
+        let (mut cluster, mut holders, step) = (Cluster::new(), SumHolders::default(), Step(1));
+        let ranks = Vec::from_iter(cluster.run_state.spec().ranks());
+        let lanes = vec![StoredLane { stripes: 1, checksum: 0 }; ranks.len()];
+        let generation = cluster.run_state.generation();
+        cluster.append(Entry::SumsWritten(vec![WrittenSum { step, generation, lanes }]));
+        let (view, host) = (cluster.leader.view(NOW, &cluster.run_state), cluster.host("g0r0"));
+        let sum = cluster.run_state.stored_sums().get(step).unwrap();
+        let files = ranks.into_iter().flat_map(|rank| sum.files(step, rank));
+        let spans = files.map(|first| SumSpan { first, last: step }).collect();
+        let listing = SumReport::Inventory { restore: cluster.run_state.restore(), spans };
+        for (report, copies) in [
+            (listing, Copies::TooClose),
+            (SumReport::Failing(Some(step)), Copies::Missing),
+            (SumReport::Failing(None), Copies::TooClose),
+        ] {
+            holders.on_report(view, host, &report);
+            assert_eq!(copies_after(view, &holders, Step(0))[&step], copies);
+        }
+    }
 }

@@ -68,6 +68,7 @@ impl SumTracker {
             SumReport::Inventory { restore, spans } => {
                 self.on_inventory(view, host, restore, spans)
             }
+            SumReport::Failing(_) => {}
             SumReport::Unreadable { .. } if !view.participates(host) => {}
             // A sum is given up only after a whole wait in which no more of it has arrived.
             SumReport::Unreadable { has_progressed: true, .. } => self.reset_wait(),

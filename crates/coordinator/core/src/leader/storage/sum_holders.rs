@@ -22,6 +22,8 @@ pub(crate) struct SumHolders {
     disks: ByHost<(Option<Peer>, Vec<SumSpan>)>,
     /// For a leaving host that has never reported to this leader, the last step that it can have.
     unheard_until: BTreeMap<HostId, Step>,
+    /// See [`SumReport::Failing`]. It outlasts a restart, which does not mend a disk.
+    failing_until: BTreeMap<HostId, Option<Step>>,
 }
 
 impl SumHolders {
@@ -42,8 +44,14 @@ impl SumHolders {
                     }
                 }
             }
+            SumReport::Failing(until) => drop(self.failing_until.insert(host, until)),
             SumReport::Writing(_) | SumReport::NotWritten(..) | SumReport::Unreadable { .. } => {}
         }
+    }
+
+    /// The first step of which the host's files count as copies.
+    pub fn readable_from(&self, host: HostId) -> Step {
+        self.failing_until.get(&host).copied().flatten().unwrap_or_default().next()
     }
 
     /// Whether the host's present process has listed its disk.

@@ -100,7 +100,7 @@ impl SumWrites {
                 self.writing.insert((host, file.step), late);
             }
             SumReport::NotWritten(step, _) => drop(self.writing.remove(&(host, step))),
-            SumReport::Inventory { .. } | SumReport::Unreadable { .. } => {}
+            SumReport::Inventory { .. } | SumReport::Unreadable { .. } | SumReport::Failing(_) => {}
         }
     }
 
