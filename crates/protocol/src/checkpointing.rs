@@ -183,6 +183,13 @@ pub enum Job {
     FindOrigin(Origin),
     /// Find out whether the store still has this manifest, and an object for each of its shards.
     Confirm(Box<Manifest>),
+    /// Remove the unfinished uploads between two steps, which no sweep reaches yet.
+    ClearTorn {
+        /// The newest checkpoint in the store.
+        after: Step,
+        /// The checkpoint that is being uploaded.
+        before: Step,
+    },
 }
 
 /// How a [`Job`] ended.

@@ -17,6 +17,7 @@ mod open;
 mod rate_limit;
 mod runs;
 mod store;
+mod torn_uploads;
 mod umask;
 
 pub use self::{

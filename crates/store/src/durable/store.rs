@@ -599,7 +599,7 @@ fn is_retired(step: Step, found: Option<CheckpointId>, retired: &[CheckpointId])
     retired.iter().any(|&id| found.map_or(id.step == step, |found| found == id))
 }
 
-fn folder(run: RunId, step: Step) -> Path {
+pub(super) fn folder(run: RunId, step: Step) -> Path {
     Path::from(format!("{run}/step-{:012}", step.0))
 }
 

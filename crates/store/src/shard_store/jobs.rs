@@ -120,6 +120,9 @@ impl ShardStore {
                 }
                 Ok(confirmed?)
             }
+            Job::ClearTorn { after, before } => {
+                Ok(self.reported_store().await?.clear_torn(run, after, before).await?)
+            }
             Job::Sweep { keep, retired } => {
                 Ok(self.reported_store().await?.sweep(run, &keep, &retired).await?)
             }

@@ -383,3 +383,28 @@ async fn what_a_stranger_has_left_in_a_store_gets_no_request_and_gives_no_eviden
         assert_eq!(temp.path().join(RUN.to_string()).read_dir().unwrap().count(), 2);
     }
 }
+
+#[tokio::test]
+async fn torn_uploads_are_cleared_without_a_newer_checkpoint_and_nothing_else_is() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path().to_str().unwrap()).unwrap();
+    store.write_record(&crate::record()).await.unwrap();
+    let shards = [1, 2, 3, 4].map(|step| shard(step, 100));
+    for (shard, snapshot) in &shards {
+        store
+            .upload(RUN, shard, ranges_of(snapshot.bytes.clone()), &RateLimit::unlimited())
+            .await
+            .unwrap();
+    }
+    for nth in [0, 2] {
+        store.publish(&manifest(shards[nth].0), &[], None).await.unwrap();
+    }
+    let staged = dir.path().join(format!("{RUN}/step-000000000002/r1.0-of-1.0.safetensors#1"));
+    std::fs::write(&staged, "half").unwrap();
+
+    store.clear_torn(RUN, Step(1), Step(4)).await.unwrap();
+    for (shard, _) in &shards {
+        assert_eq!(store.has(RUN, shard).await.unwrap(), shard.id.step != Step(2));
+    }
+    assert!(!staged.exists());
+}

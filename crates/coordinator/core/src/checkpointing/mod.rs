@@ -432,7 +432,10 @@ impl CheckpointManager {
         // A store is not failing if it lacks what it was never known to have.
         if is_sought && matches!(outcome, Outcome::Missing(_)) {
             self.store.note(now, host, &Outcome::Done);
-        } else if !matches!(job, Job::Copy(_) | Job::Verify(_) | Job::FindOrigin(_)) {
+        } else if !matches!(
+            job,
+            Job::Copy(_) | Job::Verify(_) | Job::FindOrigin(_) | Job::ClearTorn { .. }
+        ) {
             self.store.note(now, host, &outcome);
         }
         match (&job, &outcome) {

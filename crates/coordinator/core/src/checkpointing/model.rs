@@ -212,6 +212,11 @@ impl ModelShardStore {
                 Outcome::Missing("a shard is missing".into())
             }
             Job::Record { .. } => Outcome::Done,
+            Job::ClearTorn { after, before } => {
+                let is_torn = |it| *after < it && it < *before && !store.manifests.contains(&it);
+                store.shards.retain(|shard| !is_torn(shard.id.step));
+                Outcome::Done
+            }
             Job::Sweep { keep, retired } => {
                 let unknown = store.manifests.iter().copied();
                 let unknown: Vec<_> =

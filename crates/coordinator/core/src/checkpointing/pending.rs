@@ -56,6 +56,8 @@ pub struct Upload {
     pub refused: Option<(Now, Now)>,
     /// Whether it has refused one since a read for the scrub last ended.
     pub is_scrubs_turn: bool,
+    /// Whether it has refused one since a host was last told to remove torn uploads.
+    pub wants_room: bool,
 }
 
 /// The result of looking for a checkpoint that hosts can load. It may depend on jobs, so

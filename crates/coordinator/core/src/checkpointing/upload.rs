@@ -27,6 +27,7 @@ impl CheckpointManager {
         }
         if !is_reading_back {
             self.retire_from_store(now, cluster);
+            self.clear_torn_uploads(now, cluster);
         }
         // Downloads for a search would cancel the uploads again.
         if self.candidate().is_some()
@@ -59,7 +60,7 @@ impl CheckpointManager {
         })
     }
 
-    /// The upload, if the store keeps refusing it. That may be full, and only a scrub makes room.
+    /// The upload, if the store keeps refusing it. That may be full.
     fn refused_upload(&self) -> Option<&Upload> {
         let has_lasted = |(first, last): (Now, Now)| last >= first + RETRY_AFTER * 6;
         self.upload.as_ref().filter(|it| it.refused.is_some_and(has_lasted))
@@ -68,7 +69,20 @@ impl CheckpointManager {
     pub(super) fn on_upload_refused(&mut self, now: Now) {
         if let Some(upload) = &mut self.upload {
             upload.refused.get_or_insert((now, now)).1 = now;
-            upload.is_scrubs_turn = true;
+            (upload.is_scrubs_turn, upload.wants_room) = (true, true);
+        }
+    }
+
+    /// A sweep removes a torn upload only after a later one, for which there may be no room.
+    fn clear_torn_uploads(&mut self, now: Now, cluster: &ClusterView) {
+        let Some(before) = self.refused_upload().filter(|it| it.wants_room).map(|it| it.step)
+        else {
+            return;
+        };
+        if !self.jobs.iter().any(|(_, job)| matches!(job, Job::ClearTorn { .. })) {
+            self.upload.iter_mut().for_each(|it| it.wants_room = false);
+            let after = cluster.catalog.steps_in(Tier::Store).pop().unwrap_or_default();
+            self.assign_store_job(now, cluster, Job::ClearTorn { after, before });
         }
     }
 
@@ -184,7 +198,7 @@ impl CheckpointManager {
         };
         let step = chosen.map(|checkpoint| checkpoint.step);
         if step != self.upload.as_ref().map(|upload| upload.step) {
-            self.jobs.cancel(|_, job| matches!(job, Job::Upload { .. } | Job::Publish { .. }));
+            self.cancel_upload_jobs();
             // A store that is full for one checkpoint is so for the next.
             let refused = self.upload.take().and_then(|it| it.refused);
             self.upload = step.map(|step| Upload {
@@ -192,6 +206,7 @@ impl CheckpointManager {
                 sent: BTreeSet::new(),
                 refused,
                 is_scrubs_turn: true,
+                wants_room: false,
             });
         }
         chosen
@@ -200,8 +215,14 @@ impl CheckpointManager {
     /// Ends the upload of this step, if there is one, because other files are about to be listed.
     pub(super) fn abandon_upload_of(&mut self, step: Step) {
         if self.upload.take_if(|upload| upload.step == step).is_some() {
-            self.jobs.cancel(|_, job| matches!(job, Job::Upload { .. } | Job::Publish { .. }));
+            self.cancel_upload_jobs();
         }
+    }
+
+    fn cancel_upload_jobs(&mut self) {
+        self.jobs.cancel(|_, job| {
+            matches!(job, Job::Upload { .. } | Job::Publish { .. } | Job::ClearTorn { .. })
+        });
     }
 
     pub(super) fn on_uploaded(&mut self, now: Now, id: ShardId) {

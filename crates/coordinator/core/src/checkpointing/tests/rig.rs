@@ -236,8 +236,13 @@ impl Rig {
     fn work(&mut self, host: usize) {
         let jobs = self.shard_stores[host].open_jobs().filter(|_| !self.stuck.contains(&host));
         for (job_id, job) in jobs.map(|(job_id, job)| (job_id, job.clone())).collect::<Vec<_>>() {
-            let is_full = self.store_quota.is_some_and(|it| self.store.manifests.len() >= it);
-            if is_full && matches!(job, Job::Upload { .. }) {
+            let others = |step| {
+                let steps = self.store.shards.iter().map(|it| it.id.step);
+                BTreeSet::from_iter(steps.filter(|&it| it != step)).len()
+            };
+            if let Job::Upload { shard, .. } = job
+                && self.store_quota.is_some_and(|it| others(shard.id.step) >= it)
+            {
                 self.store.is_down = true;
                 self.shard_stores[host].work(job_id, &mut self.store, |_| false);
                 self.store.is_down = false;

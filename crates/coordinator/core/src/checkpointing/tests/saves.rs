@@ -505,6 +505,18 @@ fn a_full_store_is_scrubbed_and_swept_although_an_upload_waits() {
 }
 
 #[test]
+fn a_torn_upload_gives_its_room_in_a_full_store_to_the_next() {
+    let mut rig = Rig::new(2, 1);
+    rig.store_quota = Some(3);
+    rig.run_to(28);
+    let mut torn = rig.first_shard(20).shard;
+    torn.id.step = Step(25);
+    rig.store.shards.insert(torn);
+    rig.run_to(200);
+    assert!(rig.durable.len() > 3 && !rig.store.shards.contains(&torn), "{:?}", rig.durable);
+}
+
+#[test]
 fn a_stop_waits_for_one_long_upload_while_its_bytes_flow() {
     let mut rig = Rig::new(2, 1);
     (rig.parameters, rig.narrow_store) = (1000, Duration::from_secs(200));
