@@ -10,6 +10,8 @@ use object_store::{
     gcp::{GoogleCloudStorageBuilder, GoogleConfigKey},
 };
 
+use super::{key_file::KeyFile, odd_keys::WithoutOddKeys};
+
 /// Pairs of an environment variable's name and a value that overrides it.
 type Settings<'a> = &'a [(&'a str, &'a str)];
 
@@ -18,7 +20,10 @@ type Settings<'a> = &'a [(&'a str, &'a str)];
 pub(super) const TIMEOUTS: Settings = &[("TIMEOUT", "1day"), ("READ_TIMEOUT", "30s")];
 /// The store is silent while it receives a part, so the leader's deadline for the job must do.
 pub(super) const UPLOAD_TIMEOUTS: Settings = &[("TIMEOUT", "1day")];
-/// AWS's own tools read this variable, but the client does not.
+/// AWS's own tools read these variables, but the client does not.
+const OWN_VARIABLES: [&str; 3] = [CA_BUNDLE, KEY_FILE, PROFILE];
+const KEY_FILE: &str = "AWS_SHARED_CREDENTIALS_FILE";
+const PROFILE: &str = "AWS_PROFILE";
 const CA_BUNDLE: &str = "AWS_CA_BUNDLE";
 
 /// `None` if no service has this scheme.
@@ -45,11 +50,11 @@ fn shared(store: impl ObjectStore) -> Arc<dyn ObjectStore> {
 /// Applies the settings to a builder, and then the rules for its endpoints. The three builders have
 /// the same methods, but no trait for them.
 macro_rules! configured {
-    ($builder:expr, $settings:expr, $keys:ident, $($endpoint:ident),+) => {{
+    ($builder:expr, $trusting:expr, $settings:expr, $keys:ident, $($endpoint:ident),+) => {{
         // The checkpoint manager retries too, on another host and with the newest checkpoint.
         let retry_timeout = Duration::from_secs(10);
         let retry = RetryConfig { max_retries: 3, retry_timeout, ..Default::default() };
-        let mut builder = $builder.with_retry(retry);
+        let mut builder = $builder.with_retry(retry).with_http_connector(WithoutOddKeys($trusting));
         for (name, value) in $settings {
             builder = builder.with_config(name.to_ascii_lowercase().parse()?, *value);
         }
@@ -69,22 +74,31 @@ macro_rules! configured {
 /// checkpoint. All of them can delete one object at a time.
 fn s3(bucket: &str, settings: Settings) -> Result<AmazonS3Builder> {
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-    let mut builder = builder.with_disable_bulk_delete(true);
-    let (bundles, settings): (Vec<_>, Vec<&_>) = settings.iter().partition(|it| it.0 == CA_BUNDLE);
-    let bundle = bundles.last().map(|it| it.1.to_owned()).or_else(|| env::var(CA_BUNDLE).ok());
-    if let Some(path) = bundle.filter(|it| !it.is_empty()) {
-        let trusting = Trusting::read(&path).map_err(|why| Error::Generic {
+    let (mut builder, mut trusting) = (builder.with_disable_bulk_delete(true), Trusting::default());
+    let variable = |name: &str| {
+        let given = settings.iter().rfind(|it| it.0 == name).map(|it| it.1.to_owned());
+        given.or_else(|| env::var(name).ok()).filter(|it| !it.is_empty())
+    };
+    let settings = settings.iter().filter(|it| !OWN_VARIABLES.contains(&it.0));
+    // The order of precedence is that of AWS's tools.
+    if variable("AWS_ACCESS_KEY_ID").or(variable("AWS_WEB_IDENTITY_TOKEN_FILE")).is_none()
+        && let Some(path) = variable(KEY_FILE)
+        && let Some(file) = KeyFile::open(path, variable(PROFILE).unwrap_or("default".into()))
+    {
+        builder = builder.with_credentials(Arc::new(file));
+    }
+    if let Some(path) = variable(CA_BUNDLE) {
+        trusting = Trusting::read(&path).map_err(|why| Error::Generic {
             store: "S3",
             source: format!("cannot use {path} as {CA_BUNDLE}: {why}").into(),
         })?;
-        builder = builder.with_http_connector(trusting);
     }
-    configured!(builder, settings, AmazonS3ConfigKey, Endpoint, S3Endpoint)
+    configured!(builder, trusting, settings, AmazonS3ConfigKey, Endpoint, S3Endpoint)
 }
 
 /// Makes clients that trust these authorities, and the system's. `with_client_options` would drop
 /// the options that came from the environment.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Trusting(Vec<Certificate>);
 
 impl Trusting {
@@ -105,12 +119,13 @@ impl HttpConnector for Trusting {
 
 fn google(bucket: &str, settings: Settings) -> Result<GoogleCloudStorageBuilder> {
     let builder = GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket);
-    configured!(builder.with_disable_bulk_delete(true), settings, GoogleConfigKey, BaseUrl)
+    let builder = builder.with_disable_bulk_delete(true);
+    configured!(builder, Trusting::default(), settings, GoogleConfigKey, BaseUrl)
 }
 
 fn azure(container: &str, settings: Settings) -> Result<MicrosoftAzureBuilder> {
     let builder = MicrosoftAzureBuilder::from_env().with_container_name(container);
-    configured!(builder, settings, AzureConfigKey, Endpoint)
+    configured!(builder, Trusting::default(), settings, AzureConfigKey, Endpoint)
 }
 
 /// Requests are signed, so a password in an endpoint is of no use. Errors would quote it.
@@ -137,6 +152,34 @@ mod tests {
         {
             let error = s3("bucket", &[(CA_BUNDLE, path)]).unwrap_err().to_string();
             assert!(error.contains(&format!("{path} as AWS_CA_BUNDLE: {why}")), "{error}");
+        }
+    }
+
+    #[tokio::test]
+    async fn keys_that_are_renewed_in_their_file_reach_an_open_client() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let keys = |profile, token| {
+            format!(
+                "[{profile}]\naws_access_key_id = a\naws_secret_access_key = b\naws_session_token = {token}\n"
+            )
+        };
+        fs::write(&file, keys("lab", "old")).unwrap();
+        let settings = [
+            (KEY_FILE, file.path().to_str().unwrap()),
+            (PROFILE, "lab"),
+            ("AWS_ACCESS_KEY_ID", ""),
+            ("AWS_SECRET_ACCESS_KEY", ""),
+            ("AWS_WEB_IDENTITY_TOKEN_FILE", ""),
+            ("AWS_ENDPOINT_URL", "http://127.0.0.1:1"),
+        ];
+        open("s3", "bucket", &settings).unwrap().unwrap();
+        let client = s3("bucket", &settings).unwrap().build().unwrap();
+        for (text, token) in
+            [(String::new(), "old"), (keys("default", "other") + &keys("lab", "new=="), "new==")]
+        {
+            fs::write(&file, text).unwrap();
+            let keys = client.credentials().get_credential().await.unwrap();
+            assert_eq!(keys.token.as_deref(), Some(token));
         }
     }
 }

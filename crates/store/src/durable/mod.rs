@@ -10,9 +10,11 @@
 
 mod bucket;
 mod clients;
+mod key_file;
 mod listing;
 pub mod manifest;
 mod marks;
+mod odd_keys;
 mod open;
 mod rate_limit;
 mod runs;

@@ -144,6 +144,25 @@ impl Drop for Server {
 }
 
 #[tokio::test]
+async fn foreign_objects_with_odd_keys_hide_no_checkpoint() {
+    let Some(moto) = Server::moto() else { return };
+    let (store, (shard, snapshot)) = (moto.open("s3://bucket/runs"), shard(3, 100));
+    store.write_record(&record()).await.unwrap();
+    store
+        .upload(RUN, &shard, ranges_of(snapshot.bytes.clone()), &RateLimit::unlimited())
+        .await
+        .unwrap();
+    for folder in ["runs".into(), format!("runs/{RUN}"), format!("runs/{RUN}/step-000000000003")] {
+        for name in ["/notes.txt", "a%09b"] {
+            moto.put(&format!("bucket/{folder}/{name}"), &[]);
+        }
+    }
+    store.publish(&manifest(shard), &[], None).await.unwrap();
+    assert_eq!(store.runs().await.unwrap(), [RUN]);
+    assert_eq!(store.steps(RUN).await.unwrap(), [Step(3)]);
+}
+
+#[tokio::test]
 async fn an_s3_bucket_is_a_store_that_needs_no_bulk_deletes() {
     let Some(mut moto) = Server::moto() else { return };
     moto.exercise("s3").await;
