@@ -1,6 +1,6 @@
 //! Somebody sets the machines' wall clocks while the run trains.
 
-use std::{fs, process::Command};
+use std::fs;
 
 use spareline_coordinator::status::State;
 
@@ -25,12 +25,7 @@ const DAY_S: u64 = 86_400;
 #[test]
 fn the_age_of_the_last_commit_does_not_follow_the_wall_clock() {
     let mut cluster = Cluster::new();
-    let (source, shim) = (cluster.path("shim.c"), cluster.path("shim.so"));
-    fs::write(&source, SHIM).unwrap();
-    let compiler =
-        Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&shim, &source]).status();
-    assert!(compiler.unwrap().success());
-    cluster.preloaded = Some(shim);
+    cluster.preload(SHIM);
     cluster.start(&COORDINATORS);
     cluster.run("init");
     cluster.start(&["h0", "h1", "h2"]);

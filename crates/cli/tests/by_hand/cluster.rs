@@ -77,6 +77,16 @@ impl Cluster {
         self.dir.path().join(name)
     }
 
+    /// Has every later command load a library with this C code.
+    pub fn preload(&mut self, code: &str) {
+        let (source, shim) = (self.path("shim.c"), self.path("shim.so"));
+        fs::write(&source, code).unwrap();
+        let compiler =
+            Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&shim, &source]).status();
+        assert!(compiler.unwrap().success());
+        self.preloaded = Some(shim);
+    }
+
     pub fn command(&self, line: &str) -> Command {
         let mut command = spareline(self.dir.path(), &format!("{line} {}", self.flags));
         command.env("SPARELINE_CONFIG", "run.toml");

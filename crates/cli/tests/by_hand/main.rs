@@ -12,6 +12,7 @@ mod command;
 mod drains;
 mod held_runs;
 mod hosts;
+mod hung_store;
 mod init;
 mod last_uploads;
 mod launchers;

@@ -2,8 +2,9 @@ use std::io::{self, Write};
 
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
-use super::locator::{Found, Location, Locator};
+use super::locator::{Found, Location, Locator, STORE_SLOW_AFTER};
 use crate::exit::Exit;
 
 /// Show the complete checkpoints, oldest first
@@ -60,14 +61,15 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
 
 /// After `accept-loss`, the log's word counts only once somebody has seen the files.
 async fn leave_out_unseen(locator: &mut Locator) {
-    for found in &mut locator.checkpoints {
-        let [on_disks, in_store] = found.is_unseen;
-        found.on_disks &= !on_disks;
+    let mut answers = true;
+    for nth in 0..locator.checkpoints.len() {
+        let Found { run, step, is_unseen: [on_disks, in_store], .. } = locator.checkpoints[nth];
+        locator.checkpoints[nth].on_disks &= !on_disks;
         if in_store {
-            found.in_store = match &locator.store {
-                Some(store) => store.is_published(found.run, found.step).await.unwrap_or(false),
-                None => false,
-            };
+            let look = async || locator.store().await.ok()?.is_published(run, step).await.ok();
+            let answer = if answers { timeout(STORE_SLOW_AFTER, look()).await.ok() } else { None };
+            answers = answer.is_some();
+            locator.checkpoints[nth].in_store = answer.flatten().unwrap_or(false);
         }
     }
     for Found { step, .. } in locator.checkpoints.extract_if(.., |it| tiers(it).is_empty()) {

@@ -1,6 +1,6 @@
 //! Finding checkpoints, in a live run or in a store, and getting at their shards.
 
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
@@ -8,10 +8,12 @@ use spareline_coordinator::status::{Condition, Detail};
 use spareline_net::Network;
 use spareline_protocol::{HostId, Manifest, Origin, Refusal, RunId, Shard, Step};
 use spareline_store::{RateLimit, Store, StoreError, fetch_remote};
+use tokio::{sync::OnceCell, task::spawn_blocking, time::timeout};
 
 use crate::options;
 
 const LISTINGS_MAX: usize = 10;
+pub const STORE_SLOW_AFTER: Duration = Duration::from_secs(10);
 
 /// Where to look.
 #[derive(clap::Args)]
@@ -33,9 +35,8 @@ pub struct Locator {
     pub checkpoints: Vec<Found>,
     /// The manifests and records that are there, but cannot be read.
     pub unreadable: Vec<Unreadable>,
-    pub store: Option<Store>,
-    /// Why a live run's store could not be opened.
-    pub store_trouble: Option<String>,
+    store_location: Option<String>,
+    store: OnceCell<Result<Store, String>>,
     /// Set for a live run.
     pub network: Option<Network>,
 }
@@ -112,11 +113,7 @@ impl Location {
         let location = spec.as_ref().and_then(|spec| spec.store.as_deref());
         match (Locator::of_run(&self.cluster).await, location) {
             (Ok((locator, logged)), location) => {
-                // The store may not be mounted on this machine, and the hosts' disks may be enough.
-                Ok(match location.or(logged.as_deref()).map(Store::open).transpose() {
-                    Ok(store) => Locator { store, ..locator },
-                    Err(why) => Locator { store_trouble: Some(why.cause), ..locator },
-                })
+                Ok(Locator { store_location: location.map(Into::into).or(logged), ..locator })
             }
             (Err(error), Some(location)) if error.downcast_ref::<Refusal>().is_none() => {
                 eprintln!("the run does not answer: reading only its store, {location}");
@@ -185,7 +182,25 @@ impl Locator {
                 may_pass: matches!(error, StoreError::Unavailable(_)),
             }));
         }
-        Ok(Self { store: Some(store), ..locator })
+        Ok(Self { store: Ok(store).into(), ..locator })
+    }
+
+    /// The store, or why it cannot be opened. A live run's is opened only now, because its mount may
+    /// be absent or hang, and the hosts' disks may be enough.
+    pub async fn store(&self) -> Result<&Store, &String> {
+        let open = async || {
+            let location = self.store_location.clone().ok_or("the run has no store")?;
+            let mut opening = spawn_blocking(move || Store::open(&location));
+            let opened = match timeout(STORE_SLOW_AFTER, &mut opening).await {
+                Ok(opened) => opened,
+                Err(_) => {
+                    eprintln!("waiting for the store, which does not answer");
+                    opening.await
+                }
+            };
+            opened.map_err(|error| error.to_string())?.map_err(|why| why.cause)
+        };
+        self.store.get_or_init(open).await.as_ref()
     }
 
     /// What a live run has, and the location of its store.
@@ -313,12 +328,13 @@ impl Locator {
             Some(network) => fetch_remote(network, shard, &addresses).await,
             None => Err(std::io::Error::other("no host has it")),
         };
-        match (from_hosts, self.store.as_ref().filter(|_| found.in_store)) {
-            (Err(_), Some(store)) => {
-                Ok(store.download(found.run, shard, &RateLimit::unlimited()).await?)
-            }
-            (from_hosts, _) => Ok(from_hosts?),
+        if from_hosts.is_err()
+            && found.in_store
+            && let Ok(store) = self.store().await
+        {
+            return Ok(store.download(found.run, shard, &RateLimit::unlimited()).await?);
         }
+        Ok(from_hosts?)
     }
 }
 

@@ -135,7 +135,8 @@ pub async fn verify_without_hosts(
                 return Ok(());
             }
         }
-        let problem = match locator.store.as_ref().filter(|_| found.in_store) {
+        let store = if found.in_store { locator.store().await.ok() } else { None };
+        let problem = match store {
             Some(store) => match store.download(found.run, shard, &RateLimit::unlimited()).await {
                 Ok(_) => return Ok(()),
                 Err(error) => error.to_string(),
@@ -170,12 +171,15 @@ async fn verify(locator: &Locator, found: &Found) -> Vec<(Tier, String)> {
     let mut problems = checks.buffered(SHARDS_AT_ONCE).concat().await;
     bar.finish_and_clear();
     // A live run's list comes from its log, but a start from the store needs the manifest.
-    if let Some(store) = locator.store.as_ref().filter(|_| found.in_store)
+    if found.in_store
+        && let Ok(store) = locator.store().await
         && let Err(error) = store.manifest(found.run, found.step).await
     {
         problems.push((Tier::Store, error.to_string()));
     }
-    if let Some(why) = locator.store_trouble.as_ref().filter(|_| found.in_store) {
+    if found.in_store
+        && let Err(why) = locator.store().await
+    {
         problems.push((Tier::Store, why.clone()));
     }
     problems
@@ -199,7 +203,8 @@ async fn problems_of(
             Err(error) => problems.push((Tier::Disks, format!("{name} does not answer: {error}"))),
         }
     }
-    if let Some(store) = locator.store.as_ref().filter(|_| found.in_store)
+    if found.in_store
+        && let Ok(store) = locator.store().await
         && let Err(error) = store.download(found.run, shard, &RateLimit::unlimited()).await
     {
         problems.push((Tier::Store, error.to_string()));
