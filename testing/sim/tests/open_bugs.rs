@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{GroupId, Step};
-use spareline_sim::{Detail, Determinism, Disk, Fault, Flaw, Node, Shape, World};
+use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Shape, World};
 
 fn crash(node: Node, disk: Disk) -> Fault {
     Fault::Crash { node, disk, loses_power: true }
@@ -127,29 +127,6 @@ fn a_return_over_a_slow_link_costs_under_30_s() {
     world.inflict(crash(holder(&world, "g1r0"), Disk::Kept), FOR_GOOD);
     assert!((0..20).all(|_| is_in_time(&mut world, secs(21))), "seeds-f2");
     assert_eq!(world.run_state().unwrap().participants().len(), 2);
-}
-
-/// The log does not say since when the run has waited for the machines that have its sums.
-#[test]
-#[should_panic(expected = "wait-begins-anew")]
-fn a_new_leader_does_not_prolong_the_wait_before_a_rollback() {
-    for has_election in [false, true] {
-        let mut shape = Shape { determinism: Determinism::Never, ..without_spares(4, 1) };
-        (shape.spec.timeouts.boot_wait, shape.spec.timeouts.sum_holder) = (secs(100), secs(20));
-        let mut world = at_step(shape, 0, 5);
-        let lost = ["g1r0", "g2r0", "g3r0"].map(|slot| holder(&world, slot));
-        for node in world.host_nodes() {
-            let away = if lost.contains(&node) { FOR_GOOD } else { secs(1) };
-            world.inflict(crash(node, Disk::Kept), away);
-        }
-        assert!(!commits_within(&mut world, secs(90)));
-        if has_election {
-            world.inflict(crash(world.leader().unwrap(), Disk::Kept), secs(1));
-        }
-        let goes_on = commits_within(&mut world, secs(60));
-        assert!(goes_on || has_election);
-        assert!(goes_on, "wait-begins-anew");
-    }
 }
 
 /// Only a second pass shows an error that keeps the norm, and most steps have none.

@@ -574,3 +574,26 @@ fn two_rollbacks_and_resizes_in_any_order_lose_and_repeat_no_batch() {
         assert_eq!(rollbacks(&world).len(), 2);
     }
 }
+
+#[test]
+fn a_new_leader_neither_prolongs_nor_shortens_the_wait_before_a_rollback() {
+    let crash = |node| Fault::Crash { node, disk: Disk::Kept, loses_power: true };
+    for election_after in [None, Some(30), Some(90)] {
+        let mut shape =
+            Shape { determinism: Determinism::Never, spares_per_domain: 0, ..Shape::plain(4, 1) };
+        (shape.spec.timeouts.boot_wait, shape.spec.timeouts.sum_holder) =
+            (SECOND * 100, SECOND * 20);
+        let mut world = crate::staging::at_step(shape, 0, 5);
+        let lost = ["g1r0", "g2r0", "g3r0"].map(|slot| crate::staging::holder(&world, slot));
+        for node in world.host_nodes() {
+            world.inflict(crash(node), if lost.contains(&node) { NEVER } else { SECOND });
+        }
+        let first = election_after.unwrap_or(90);
+        assert!(!trains(&mut world, 1, SECOND * first));
+        if election_after.is_some() {
+            world.inflict(crash(world.leader().unwrap()), SECOND);
+        }
+        assert!(!trains(&mut world, 1, SECOND * (90 - first)));
+        assert!(trains(&mut world, 1, MINUTE), "{election_after:?}");
+    }
+}

@@ -218,6 +218,8 @@ pub enum Entry {
         /// The only groups that may compute its batches. If it is empty, any may again.
         takers: GroupSet,
     },
+    /// The impasse has lasted at least this long since a host last returned. The next leader goes on from there.
+    Waited(std::time::Duration),
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.

@@ -1,6 +1,6 @@
 //! What the run state remembers in order to decide on a rollback. `rollbacks` has the rules.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Digest, GroupId, GroupSet, HostId, Step, Summary, mix};
@@ -51,6 +51,9 @@ pub(super) struct Rollbacks {
     #[serde(default)]
     pub wants_backend: Option<bool>,
     pub impasse: Option<Impasse>,
+    /// See [`Entry::Waited`](super::Entry::Waited).
+    #[serde(default)]
+    pub waited: Duration,
     /// The groups that have found the latest impasse since the last commit or confirmation.
     pub found_by: GroupSet,
     /// Whether a replay has reached another state than the log has, since the last commit.

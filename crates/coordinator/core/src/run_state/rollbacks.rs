@@ -74,6 +74,11 @@ impl RunState {
         !self.rollbacks.found_by.is_empty() || self.rollbacks.has_replay_differed
     }
 
+    /// How long the impasse has been waited out, as far as leaders have logged it.
+    pub fn waited_at_impasse(&self) -> std::time::Duration {
+        self.rollbacks.waited
+    }
+
     /// Whether the host had joined by the last commit, and so may bring a disk from before.
     pub fn is_earlier_host(&self, host: HostId) -> bool {
         host.index() < self.rollbacks.known_hosts
@@ -296,6 +301,7 @@ impl RunState {
                 Change::Joined(host) | Change::Assigned { host, slot: Some(_) } => {
                     let slot = self.assignments.host(host).slot();
                     it.impasse.take_if(|_| slot.is_some_and(|at| it.found_by.contains(at.group)));
+                    it.waited = <_>::default();
                 }
                 Change::Assigned { host, slot: None } | Change::Dismissed(host) => {
                     it.left_slot_at.insert(host, committed);
@@ -346,7 +352,7 @@ impl RunState {
     }
 
     pub(super) fn note_impasse(&mut self, impasse: Impasse, out: &mut Vec<Change>) {
-        self.rollbacks.impasse = Some(impasse);
+        (self.rollbacks.impasse, self.rollbacks.waited) = (Some(impasse), <_>::default());
         self.rollbacks.found_by = self.participants.clone();
         out.push(Change::Impasse(impasse));
         self.drop_passes(out);

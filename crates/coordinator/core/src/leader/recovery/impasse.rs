@@ -74,7 +74,7 @@ impl ImpasseWait {
         let bound = run_state.rollback_bound();
         if now < end || is_held || bound.is_some() {
             self.shown = Some(describe(view, impasse, &sources, bound, (!is_held).then_some(end)));
-            return None;
+            return self.unlogged(view).map(Entry::Waited);
         }
         halt(run_state, impasse).or_else(|| roll_back(cx, restores, verification))
     }

@@ -7,6 +7,7 @@ use spareline_protocol::{HostId, Now, Refusal, Step};
 use crate::leader::View;
 
 const HOSTS_NAMED_MAX: usize = 8;
+const ENTRIES_PER_WAIT: u32 = 16;
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
 
 /// Whatever may yet give what the replay lacks. Only an answer takes a source off this list: silence
@@ -20,8 +21,8 @@ pub(crate) struct Sources {
     pub has_store: bool,
 }
 
-/// The clocks of the wait. They begin anew when the run trains again, when the hosts lose the state
-/// of their replay, as in a second blackout, and with a new leader.
+/// The clocks of the wait. They begin anew when the run trains again, and when the hosts lose the
+/// state of their replay: after a second blackout, machines need their time to boot again.
 #[derive(Debug, Default)]
 pub(crate) struct ImpasseWait {
     began: Option<Now>,
@@ -34,6 +35,8 @@ pub(crate) struct ImpasseWait {
     awaited: BTreeSet<HostId>,
     returned: BTreeSet<HostId>,
     last_return: Now,
+    /// What earlier leaders have waited, unless a host has returned since.
+    inherited: Duration,
     /// What the status says.
     pub shown: Option<Refusal>,
 }
@@ -45,6 +48,8 @@ impl ImpasseWait {
 
     /// Returns since when this step has been waited for.
     pub fn observe(&mut self, view: View, step: Step, sources: &Sources) -> Now {
+        let logged = view.run_state.waited_at_impasse();
+        self.inherited = if self.has_begun() { self.inherited.min(logged) } else { logged };
         self.began.get_or_insert(view.now);
         if self.step.take_if(|it| it.0 != step).is_some() || !sources.is_sum_listed {
             (self.listed_since, self.retry_at) = (None, None);
@@ -54,10 +59,15 @@ impl ImpasseWait {
         }
         for &host in self.awaited.iter().filter(|&&it| view.is_alive(it)) {
             if self.returned.insert(host) {
-                self.last_return = view.now;
+                (self.last_return, self.inherited) = (view.now, Duration::ZERO);
             }
         }
-        self.awaited.extend(sources.hosts.iter().filter(|&&it| !view.is_alive(it)));
+        // A host that has yet to find a new leader does not return when it does.
+        if self.inherited.is_zero()
+            || self.began.is_some_and(|it| view.now > it + view.timeouts().outage)
+        {
+            self.awaited.extend(sources.hosts.iter().filter(|&&it| !view.is_alive(it)));
+        }
         self.step.get_or_insert((step, view.now)).1
     }
 
@@ -68,13 +78,24 @@ impl ImpasseWait {
         self.retry_at.take_if(|at| now >= *at).is_some()
     }
 
+    /// The time that has been waited, whenever the log lacks a part of it that is worth an entry.
+    pub fn unlogged(&self, view: View) -> Option<Duration> {
+        let waited = view.now.saturating_sub(self.began?.max(self.last_return)) + self.inherited;
+        let (logged, limit) = (view.run_state.waited_at_impasse(), view.timeouts().boot_wait);
+        (waited < logged || logged < limit && waited > logged + limit / ENTRIES_PER_WAIT)
+            .then_some(waited)
+    }
+
     /// When the run gives up on these sources.
     pub fn end(&self, view: View, since: Now, sources: &Sources) -> Now {
         let (timeouts, began) = (view.timeouts(), self.began.unwrap_or(since));
         let latest = began + timeouts.boot_wait * 2;
+        // Live hosts must still have time to find a new leader.
+        let rest =
+            |wait: Duration| wait.saturating_sub(self.inherited).max(wait.min(timeouts.outage));
         let booted = match is_elsewhere(view) {
-            true => began + patience(view),
-            false => (began.max(self.last_return) + timeouts.boot_wait).min(latest),
+            true => began + rest(patience(view)),
+            false => (began.max(self.last_return) + rest(timeouts.boot_wait)).min(latest),
         };
         // A host that returns at the last moment still gets to list its disk.
         let of_host = |&host: &HostId| match view.is_alive(host) {
