@@ -13,9 +13,9 @@ use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use safetensors::tensor::{Metadata, TensorInfo};
 use serde_json::json;
-use tempfile::{Builder, TempDir, TempPath};
+use tempfile::TempPath;
 
-use super::tensor::Tensor;
+use super::{drafts::Drafts, tensor::Tensor};
 
 /// A header is known only at the end. If it fits into this gap, the data is written only once.
 const HEADER_BYTES: u64 = 1 << 20;
@@ -24,7 +24,7 @@ const LARGE_BYTES: u64 = 16 * HEADER_BYTES;
 
 pub(super) struct Files {
     path: PathBuf,
-    folder: TempDir,
+    folder: Drafts,
     file_bytes_max: Option<u64>,
     /// Where each file ends so far.
     ends: Vec<u64>,
@@ -36,7 +36,7 @@ impl Files {
             return Err(io::ErrorKind::AlreadyExists.into());
         }
         let path = std::path::absolute(path)?;
-        let folder = Builder::new().prefix("unfinished-export-").tempdir_in(folder_of(&path))?;
+        let folder = Drafts::create_in(folder_of(&path))?;
         Ok(Self { path, folder, file_bytes_max, ends: vec![HEADER_BYTES] })
     }
 

@@ -1,5 +1,6 @@
 //! Joining the shards of a checkpoint into plain safetensors files.
 
+mod drafts;
 mod files;
 mod tensor;
 

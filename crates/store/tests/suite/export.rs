@@ -176,3 +176,22 @@ proptest! {
         let _ = export(&[bytes], Contents::Everything);
     }
 }
+
+#[test]
+fn an_export_removes_what_a_killed_one_has_left_and_spares_a_live_one() {
+    let dir = tempdir().unwrap();
+    let begin = |name| Export::begin(&dir.path().join(name), plain(Contents::Model)).unwrap();
+    let mut live = begin("live");
+    live.add(&shard(0..5)).unwrap();
+    // A copy has the same files, and no process that holds them.
+    let drafts = fs::read_dir(&dir).unwrap().next().unwrap().unwrap().path();
+    let killed = drafts.with_extension("killed");
+    fs::create_dir(&killed).unwrap();
+    for file in fs::read_dir(&drafts).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), killed.join(file.file_name())).unwrap();
+    }
+
+    drop(begin("next"));
+    assert!(!killed.exists());
+    live.finish(&HashMap::new()).unwrap();
+}
