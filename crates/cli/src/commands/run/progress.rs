@@ -12,6 +12,8 @@ use crate::machine::without_numbers;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 const STUCK_LINE_EVERY: Duration = Duration::from_secs(10);
+/// An election or a start is over by then.
+const LEADERLESS_AFTER: Duration = Duration::from_secs(10);
 /// A step is stuck once it has taken this much longer than three ordinary ones.
 const STUCK_AFTER_S: f64 = 8.0;
 
@@ -27,6 +29,8 @@ pub struct Progress {
     absent: BTreeSet<GroupId>,
     /// How many batches had been skipped, or `None` until the leader has been heard.
     skipped: Option<u64>,
+    /// Since when no leader has answered.
+    leaderless_since: Option<Instant>,
 }
 
 impl Progress {
@@ -50,6 +54,13 @@ impl Progress {
             let new = total.saturating_sub(self.skipped.replace(total).unwrap_or(total));
             let news = &latest[latest.len().saturating_sub(new as usize)..];
             lines.extend(news.iter().map(|it| format!("skipped {it}")));
+            self.leaderless_since = None;
+        } else if now >= *self.leaderless_since.get_or_insert(now) + LEADERLESS_AFTER
+            && status.state == State::Paused
+        {
+            let hint = status.hint.iter().map(|text| format!("hint: {text}"));
+            let cause = format!("warning: {}", status.summary);
+            self.report_new([cause].into_iter().chain(hint).collect(), &mut lines);
         }
         lines
     }
@@ -59,7 +70,10 @@ impl Progress {
         // The other hints are about hosts, which this command starts, or are in its last words.
         let hint = status.hint.iter().filter(|_| status.state == State::Paused);
         let hint = hint.filter(|_| status.host_counts.vacant_slots == 0);
-        let trouble: Vec<_> = warnings.chain(hint.map(|text| format!("hint: {text}"))).collect();
+        self.report_new(warnings.chain(hint.map(|text| format!("hint: {text}"))).collect(), lines);
+    }
+
+    fn report_new(&mut self, trouble: Vec<String>, lines: &mut Vec<String>) {
         let known = trouble.iter().map(|text| without_numbers(text)).collect();
         let known = std::mem::replace(&mut self.trouble, known);
         lines.extend(trouble.into_iter().filter(|text| !known.contains(&without_numbers(text))));
@@ -192,5 +206,17 @@ mod tests {
         };
         let expected = "step 200/1000  loss 2.5000  5.00 s/step  1h 06m left  3 of 3 groups";
         assert_eq!(progress_line(&status), expected);
+    }
+
+    #[test]
+    fn a_lasting_wait_of_the_coordinators_is_reported_once_with_its_hint() {
+        let (mut progress, start) = (Progress::default(), Instant::now());
+        let (summary, hint) = ("the log lacks a commit".into(), Some("accept-loss".into()));
+        let gated = Status { state: State::Paused, summary, hint, ..Status::default() };
+        let mut at = |second| progress.lines(&gated, &gated, start + Duration::from_secs(second));
+        at(0);
+        assert!(at(2).is_empty());
+        assert_eq!(at(10), ["warning: the log lacks a commit", "hint: accept-loss"]);
+        assert!(at(30).is_empty());
     }
 }
