@@ -91,7 +91,6 @@ impl Leader {
         }
         recovery.observe(cx.view());
         faults::observe(cx);
-        super::Observations::time_evaluation(cx);
         let mut suspicions = faults.examine(cx);
         let mut eviction = faults::fence(cx, &mut suspicions);
         if let Some(Entry::Reconfigure { membership, .. }) = &mut eviction {

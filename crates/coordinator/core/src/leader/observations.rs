@@ -13,8 +13,6 @@ use crate::run_state::{Cause, Change, Entry, Role, RunState};
 const WEIGHT: f64 = 0.05;
 /// A host whose lateness is less than this part of a step is forgotten.
 const LATENESS_MIN: f64 = 0.001;
-/// The leader hears of a working script's progress at least this often.
-const SIGN_OF_LIFE_GAP: Duration = Duration::from_secs(1);
 const PRUNE_EVERY_STEPS: u64 = 64;
 
 /// A new leader begins without any.
@@ -71,19 +69,6 @@ impl Observations {
         }
         if self.steps.is_multiple_of(PRUNE_EVERY_STEPS) {
             self.lateness.retain(|_, it| faded(*it, self.steps).abs() >= LATENESS_MIN);
-        }
-    }
-
-    /// Counts the time for which the step in flight waits for an evaluation. A hang is none.
-    pub(super) fn time_evaluation(cx: &mut Context) {
-        let view = cx.view();
-        let signs = view.working_speakers().filter_map(|(_, host)| {
-            let activity = view.session(host).report.activity;
-            let at = view.heard_at(host).saturating_sub(activity.elapsed);
-            (activity.phase == HostPhase::UserCode).then_some(at + SIGN_OF_LIFE_GAP)
-        });
-        if let Some(until) = signs.max() {
-            cx.hosts.timing.note_evaluation(until.min(cx.now));
         }
     }
 

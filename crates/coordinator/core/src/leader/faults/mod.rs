@@ -132,7 +132,7 @@ pub(super) fn observe(cx: &mut Context) {
             .then(|| view.heard_at(host).saturating_sub(activity.elapsed))
     });
     if let Some(at) = progressed_at.max() {
-        cx.hosts.timing.note_evaluation(at);
+        cx.hosts.timing.note_evaluation(cx.now, at);
     }
     // A wait for a disk or for a checker says nothing about exchanges.
     let view = cx.view();

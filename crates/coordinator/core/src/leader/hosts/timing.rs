@@ -18,6 +18,8 @@ const HEARTBEATS_TO_LEARN: u32 = 30;
 const HEARTBEAT_GAP_PER_LINK: Duration = Duration::from_micros(75);
 /// About what a wrong eviction costs hosts that must connect anew and check the group that returns.
 const EVICTION_COST: Duration = Duration::from_millis(350);
+/// The leader hears of a working script's progress at least this often.
+const SIGN_OF_LIFE_GAP: Duration = Duration::from_secs(1);
 const LONG_BATCH_MEMORY_STEPS: u32 = 1_000;
 const SAMPLES_MAX: usize = 9;
 const SAMPLES_TO_RELY_ON: usize = 5;
@@ -97,7 +99,7 @@ pub(crate) struct TimingStats {
     pub step_began_at: Now,
     /// When the current round of that step began.
     pub round_began_at: Now,
-    /// How long that step has waited for an evaluation, and until when that is counted.
+    /// For operators: how long that step has waited for evaluations in all its rounds, and until when that is counted.
     evaluated: (Duration, Now),
     /// When some rank was last seen to have no live copy of its state, or one whose update is put off.
     pub lacked_copy_at: Now,
@@ -169,21 +171,18 @@ impl TimingStats {
         self.evaluated = (Duration::ZERO, now);
     }
 
-    /// Records that a participant's script has shown progress in its own code until then.
-    pub fn note_evaluation(&mut self, until: Now) {
-        let from = self.evaluated.1.max(self.round_began_at);
-        self.evaluated = (self.evaluated.0 + until.saturating_sub(from), until.max(from));
-    }
-
     pub fn evaluated(&self) -> Duration {
         self.evaluated.0
     }
 
     /// Records progress of the script's own code. In a later round, that makes up for a failure.
-    pub fn note_evaluation(&mut self, progressed_at: Now) {
+    pub fn note_evaluation(&mut self, now: Now, progressed_at: Now) {
         if self.round_began_at == self.step_began_at {
             self.evaluation = self.evaluation.max(progressed_at.saturating_sub(self.step_began_at));
         }
+        let from = self.evaluated.1.max(self.round_began_at);
+        let until = (progressed_at + SIGN_OF_LIFE_GAP).min(now).max(from);
+        self.evaluated = (self.evaluated.0 + (until - from), until);
     }
 
     /// Records that the exchange has gone on for this long after the last pass.
