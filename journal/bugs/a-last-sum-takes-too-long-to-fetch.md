@@ -1,6 +1,6 @@
 # A last sum takes too long to fetch
 
-Ids: stalls2-d6, stalls-e4, and stalls-e3, which is open.
+Ids: stalls2-d6, stalls-e4, and stalls-e3, which [was fixed later](9c8-K50-no-group-joins-a-lone-one.md).
 
 **How it showed.** In the simulator, four groups had [links of 80 kbit/s](healthy-hosts-are-evicted-on-narrow-links.md). Each return of a group ended after 30 s, and a healthy host was blamed as late. The others trained on.
 Of two groups, one never even caught up.
@@ -16,8 +16,8 @@ The leader allows a pass and twice the usual exchange after it, because the othe
 If a usual exchange takes over 10 s, a returning host whose own link is bad can delay a step by over 30 s. A new leader that has seen no exchange yet counts all of a step but its pass.
 A lone group cannot tell its former exchanges from its waits for a slower group or for that group's disk.
 
-**Still open.** A lone group whose processes have never seen a step of several groups knows nothing of the links, and still waits only `late_max_s`. So it does if NCCL is fast and the hosts' own connections are not (stalls-e3).
-There a slow link of the standby's own looks the same, and a longer wait would make a step over 30 s late, so the operator must choose by raising `late_max_s`. `a_group_joins_one_that_has_always_been_alone_on_a_narrow_link` is expected to fail.
+**Left open then.** A lone group whose processes have never seen a step of several groups knows nothing of the links, and still waits only `late_max_s`. So it does if NCCL is fast and the hosts' own connections are not (stalls-e3).
+There a slow link of the standby's own looks the same, and a longer wait would make a step over 30 s late, so the operator must choose by raising `late_max_s`. `a_group_joins_one_that_has_always_been_alone_on_a_narrow_link` was expected to fail.
 
 **Attack.** Its author tried it in the simulator. Two, three, four and eight groups of one host, and two and three of two, returned at 80 and 200 kbit/s, and no healthy host was blamed.
 The first form of the fix left out the lone group. The second let it wait for one usual step, which was too short beside the chunks of the state.

@@ -51,8 +51,8 @@ pub enum PeerMessage {
         at: StateId,
     },
     /// Tells the only participating group whether the sender needs it to slow down in order to
-    /// catch up.
-    Lagging(bool),
+    /// catch up. It names the step up to which it has the sums, or none once it lags no more.
+    Lagging(Option<Step>),
     /// A resyncing host asks for a chunk of the state.
     WantState {
         /// The oldest state that the sender can use.

@@ -209,3 +209,20 @@ fn a_group_that_is_cut_off_is_not_kept_because_it_has_just_voted() {
         assert_eq!(world.run_state().unwrap().participants().len(), 2, "{sync_ms} ms");
     }
 }
+
+/// No exchange has shown the first group that a sum takes over 100 s.
+#[test]
+fn a_group_joins_one_that_has_always_been_alone_on_a_narrow_link() {
+    let shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(2, 1) };
+    let mut shape = Shape { spares_per_domain: 0, link_bytes_per_s: Some(10_000), ..shape };
+    shape.spec.min_groups = 1;
+    let mut world = World::new(shape, 0, Detail::Log);
+    let node = world.host_nodes().last().unwrap();
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, LIMIT / 2);
+    assert_eq!(world.run_for(LIMIT / 2), Ok(()));
+    assert!(world.committed() > Step(0));
+    let last = Step(world.committed().0 + 20);
+    assert_eq!(world.run_until(FOR_GOOD * 2, |it| it.committed() >= last), Ok(true));
+    assert_eq!(world.run_state().unwrap().participants().len(), 2);
+    assert!(!world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. })));
+}

@@ -100,21 +100,6 @@ fn a_group_that_is_cut_off_does_not_train_alone_because_the_other_was_late() {
     assert_eq!(world.run_state().unwrap().participants().len(), 2, "stalls2-d5");
 }
 
-/// No exchange has shown the first group that a sum takes over 100 s.
-#[test]
-#[should_panic(expected = "stalls-e3")]
-fn a_group_joins_one_that_has_always_been_alone_on_a_narrow_link() {
-    let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..without_spares(2, 1) };
-    (shape.link_bytes_per_s, shape.spec.min_groups) = (Some(10_000), 1);
-    let mut world = World::new(shape, 0, Detail::Nothing);
-    let late = world.host_nodes().last().unwrap();
-    world.inflict(crash(late, Disk::Kept), secs(30));
-    assert_eq!(world.run_for(secs(30)), Ok(()));
-    assert!(world.committed() > Step(0));
-    train(&mut world, 20);
-    assert_eq!(world.run_state().unwrap().participants().len(), 2, "stalls-e3");
-}
-
 /// A step of both groups takes 20 s. The one that is left then waits for the other's resync.
 #[test]
 #[should_panic(expected = "seeds-f2")]

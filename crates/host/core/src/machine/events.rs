@@ -373,7 +373,7 @@ impl Host {
                 self.stored_sums.keeper.on_block(now, file, block, payload, out)
             }
             PeerMessage::DoneKeeping(file) => self.stored_sums.sender.on_answer(file),
-            PeerMessage::Lagging(is_lagging) => self.backpressure.on_signal(now, from, is_lagging),
+            PeerMessage::Lagging(reach) => self.backpressure.on_signal(now, from, reach),
             PeerMessage::Ping => out.push(Effect::message(peer, PeerMessage::Pong)),
             PeerMessage::Pong => {}
             PeerMessage::Fetching(is_fetching) => {
@@ -545,7 +545,9 @@ impl Host {
             Some(Stage::Voted) if !self.stored_sums.is_syncing() => {
                 self.backpressure.count_as_exchange(view.heartbeat())
             }
-            Some(Stage::Reduced) => self.backpressure.expire(view, activity.elapsed),
+            Some(Stage::Reduced) => {
+                self.backpressure.expire(view, activity.elapsed, self.lifecycle.wants_to_leave())
+            }
             _ => {}
         }
         self.next_heartbeat = now + view.heartbeat();

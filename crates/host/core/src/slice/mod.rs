@@ -163,17 +163,16 @@ impl Slice {
         view.is_paused() && self.verified().is_some_and(is_old)
     }
 
-    /// Whether a single participant must slow down for this host to catch up.
-    pub fn is_lagging(&self, view: &ClusterView) -> bool {
-        match self.state() {
+    /// How far this host's sums reach, if a single participant must slow down for it to catch up.
+    pub fn lags_at(&self, view: &ClusterView) -> Option<Step> {
+        let (step, is_starved) = match self.state() {
             // A standby is admitted only if it has applied one step by the time the next commits.
-            State::Verified(verified) => verified.step < view.last_committed(),
+            State::Verified(verified) => (verified.step, false),
             // Sums that came any faster would fill the link, and leave no room for chunks.
-            State::Resyncing(resync) => {
-                resync.step() < view.last_committed() || resync.is_starved()
-            }
-            State::Empty | State::Seeded | State::Loading(_) => false,
-        }
+            State::Resyncing(resync) => (resync.step(), resync.is_starved()),
+            State::Empty | State::Seeded | State::Loading(_) => return None,
+        };
+        (step < view.last_committed() || is_starved).then(|| self.sums.reach(step))
     }
 
     /// How many thousandths of the state have been fetched, and the peer of the latest chunk.
