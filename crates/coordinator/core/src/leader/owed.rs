@@ -78,15 +78,13 @@ pub(super) fn time_to_show_work(view: View, host: HostId) -> Duration {
     SIGN_OF_WORK_WAIT * view.run_state.debt().is_some_and(owes).into()
 }
 
-/// Whether the run counts on this process to finish what follows some step. Other groups take over
-/// its part of a shared evaluation.
-pub(super) fn is_counted_on(view: View, host: HostId) -> bool {
-    let run_state = view.run_state;
-    let process = run_state.assignments().host(host).peer.incarnation;
-    let earlier = run_state.unfinished().iter().flat_map(|it| &it.owners);
-    let mut owners = earlier.chain(run_state.debt().map(|it| &it.processes));
-    let first_rank = view.group(host).and_then(|it| view.members(it).next());
-    owners.any(|it| it.contains(&process)) && !first_rank.is_some_and(|it| is_evaluating(view, it))
+/// Whether another group does this host's work: the latest step's, or its part of an evaluation.
+pub(super) fn is_handed_to_other(view: View, host: HostId) -> bool {
+    view.run_state.debt().is_some_and(|it| it.handovers > 0 && Some(it.owner) != view.group(host))
+        || view
+            .group(host)
+            .and_then(|it| view.members(it).next())
+            .is_some_and(|it| is_evaluating(view, it))
 }
 
 /// Whether a rank 0 is in a shared evaluation. Its script gets the step only after that.

@@ -214,12 +214,20 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
             Evidence::Overdue { phase: HostPhase::Compute, .. }
         )
     };
+    // The next commit ends a handover, and only the verdict from that time then shows it.
+    let is_relieved = |host| {
+        let record = assignments.host(host);
+        owed::is_handed_to_other(view, host)
+            || record.blamed == Some(Cause::Hung)
+                && matches!(record.evidence, Evidence::Overdue { phase: HostPhase::UserCode, limit, .. }
+                    if limit <= view.timeouts().late_max)
+    };
     let deadline = |host| match view.activity(host).phase {
         HostPhase::Update if was_late(host) && !has_left_late_pass(host) => {
             Deadline::new(view, host, None, view.heartbeat_timeout)
         }
         // Another group does this work or has done it, so it is not worth the rest of `user_code_s`.
-        HostPhase::UserCode if was_late(host) && !owed::is_counted_on(view, host) => {
+        HostPhase::UserCode if was_late(host) && is_relieved(host) => {
             Deadline { limit: view.timeouts().late_max, ..Deadline::new(view, host, None, stall) }
         }
         HostPhase::Resync if is_cut_off(view, host) => {

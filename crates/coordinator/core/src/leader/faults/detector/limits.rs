@@ -154,9 +154,9 @@ pub fn time_alone(view: View, activity: Activity) -> Option<Duration> {
 /// The shorter time of a rank whose spare cannot prepare beside it, once a peer has shown how long the
 /// work takes. Only a first try without any sign of work is cut so short.
 pub fn time_beside_spare(view: View, host: HostId) -> Option<Duration> {
-    use HostPhase::{Checksum, Compute, Update, UserCode};
+    use HostPhase::{Checksum, Compute, Update};
     let (activity, step) = (view.activity(host), view.timing().step.get());
-    let is_own_work = matches!(activity.phase, Compute | Update | Checksum | UserCode)
+    let is_own_work = matches!(activity.phase, Compute | Update | Checksum)
         && activity.waits_for != Some(Blocker::Peers);
     let may_be_slow = activity.is_at_work
         || step.is_zero()
