@@ -17,3 +17,7 @@ Ids: seeds-f2, which is open.
 A returning group could receive the last sum during the exchange that makes it, and a lone group could spread its wait over more steps. Neither was built, since both change every return, for links on which an exchange takes over 10 s.
 
 **Tests.** `a_return_over_a_slow_link_costs_under_30_s` is expected to fail.
+
+**A second attempt (9c8-K63).** A lone group waited for one exchange and 25 s, but at least two exchanges. At 480 kbit/s its steps fell from 57 s to 45 s, and the return took six such steps instead of three.
+But the first step of both groups then took 73 s, for a reason that we have not traced, and at 80 kbit/s the group was no longer back within five steps. It was taken back.
+Where one sum takes over 30 s more than a usual step on the standby's link, no rule can help, since the last sum must cross between two commits.
