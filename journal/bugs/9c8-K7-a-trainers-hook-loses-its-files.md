@@ -18,8 +18,8 @@ Ids: the trainers' part of 9c8-K7. The project had listed it as a known issue.
 3. `save_model` writes into a scratch folder, and renames each file if its process is still the main one.
 4. In those hooks, `torch.save` and safetensors replace no file unless the process is the main one.
 
-**Left.** A save at an epoch's start is not repeated. A sharded model's groups do not wait for the start hooks. A kill between two renames can mix the shards of two models.
-A late worker's own `open(path, "w")` in that `on_evaluate` still writes. The repeat counts twice in a global variable. A Lightning hook that needs the batch or the outputs is lost if no other group has computed the step.
+**Left.** A sharded model's groups do not wait for the start hooks.
+The repeat counts twice in a global variable. A Lightning hook that needs the batch or the outputs is lost if no other group has computed the step.
 
 **Tests.** `test_a_group_that_is_given_a_step_writes_what_rank_zero_would_have`, and the last three of `test_trainer_files.py`.
 

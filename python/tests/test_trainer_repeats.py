@@ -106,3 +106,34 @@ def test_a_broadcast_takes_any_object_that_all_processes_have(stub, monkeypatch,
     assert broadcast([tmp_path]) == [tmp_path]
     with pytest.raises(BadInputError, match="cannot be passed on"):
         broadcast(None)
+
+
+class SavesAtEpochStart(Hooks):
+    def __init__(self, save):
+        self.save = save
+
+    def on_train_epoch_start(self, trainer, model):
+        if trainer.is_global_zero:
+            self.save(trainer.current_epoch, model.weight.item())
+        trainer.save_checkpoint(f"{trainer.default_root_dir}/start.ckpt")
+
+    def on_epoch_begin(self, args, state, control, model, **_):
+        if state.is_world_process_zero:
+            self.save(round(state.epoch), model.weight.item())
+
+
+def test_a_step_is_owed_until_the_next_epoch_has_begun(stub, train):
+    reported = []
+    note = reported.append
+    train(lambda: SavesAtEpochStart(lambda *_: note(stub.followed_up)))
+    assert (reported, stub.followed_up) == ([0, 2, 5, 8], 12)
+
+
+@pytest.mark.parametrize("is_new_process", [False, True])
+def test_a_group_that_is_given_that_step_begins_the_epoch_as_the_main_one(
+    stub, train, is_new_process: bool
+):
+    saved, stub.not_main_in = [], set() if is_new_process else {6}
+    note = saved.append
+    train(lambda: SavesAtEpochStart(lambda *it: note(it)), *[6] * is_new_process)
+    assert saved == [(0, 0), (1, 3), (2, 6), (3, 9)]

@@ -36,6 +36,7 @@ class EpochStarts:
         checks: HookChecks,
         records: Records,
         begin: Callable[[int], None],
+        elect: Callable[[], None],
         *,
         has_hooks: bool,
         steps: tuple[int, int | None],
@@ -44,10 +45,21 @@ class EpochStarts:
         """`steps` counts those of an epoch and of the run. The script has hooks if `has_hooks`."""
         self._run, self._checks, self._records, self._begin = run, checks, records, begin
         self._has_hooks, self._steps, self._latest = has_hooks, steps, latest
+        self._elect, records.owes_epoch_starts = elect, has_hooks
         self._seed = torch.initial_seed()
         self._have_changed_the_model = False
         #: The values that the hooks have changed in any epoch, and that training may read.
         self._decided: set[str] = set()
+
+    def before_pass(self, epoch: int) -> None:
+        """A group that has been given the previous epoch's last step begins as the main one."""
+        if self._has_hooks and self._records.updates == epoch * self._steps[0]:
+            self.catch_up(epoch - 1, is_final=False)
+            with self._checks.on_every_host([]):
+                if self._records.claim_for_epochs_start():
+                    self._elect()
+        self.reach(epoch)
+        self._run.adapter.settle_step()
 
     def reach(self, epoch: int) -> None:
         if epoch < self._latest:
@@ -56,16 +68,17 @@ class EpochStarts:
             self._latest = epoch - 1
         self.catch_up(epoch)
 
-    def catch_up(self, epoch: int) -> None:
+    def catch_up(self, epoch: int, *, is_final: bool = True) -> None:
         while self._latest < epoch:
             self._latest += 1
+            is_present = is_final and self._latest == epoch
             self._checks.accept_changes()
             if self._has_hooks:
-                self._begin_alike(is_present=self._latest == epoch)
+                self._begin_alike(is_present=is_present)
             else:
                 self._call_hooks()
             self._checks.accept_changes()
-            if self._latest == epoch:
+            if is_present:
                 self._checks.check("a hook at the start of an epoch", thorough=True)
 
     def _call_hooks(self) -> list[str]:

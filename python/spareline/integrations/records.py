@@ -47,6 +47,7 @@ from spareline.integrations.branch import Branch
 from spareline.integrations.encoding import decode, encode, fingerprint
 from spareline.integrations.files import move, sync
 from spareline.integrations.first_folder import FirstFolder
+from spareline.integrations.hooks import replaced
 
 _TAKE_OVERS_MAX = 4
 
@@ -147,6 +148,10 @@ class Records:
         self._has_note = self._is_resuming = self._is_evaluating = False
         #: Ends the latest epoch in a process that was not in the main group then.
         self.postponed: Callable[[], None] | None = None
+        #: Whether hooks begin each epoch. They count as work of the step before, as they may save.
+        self.owes_epoch_starts = False
+        #: The latest step that this group was given in place of a lost owner.
+        self._inherited: int | None = None
         #: Whether the latest records are from the middle of their step's work.
         self.is_midway = False
         #: The latest step that this process computed, by its number in the log and by its updates.
@@ -214,7 +219,7 @@ class Records:
         """The ranks of a group must read together, so a new rank makes all of them read again."""
         if self._latest > 0:
             self._latest = -1
-        self.postponed = None
+        self.postponed = self._inherited = None
 
     def end_postponed_epoch(self) -> None:
         """Call it before a pass and after the loop. The owner of that step has finished by then."""
@@ -234,6 +239,7 @@ class Records:
         if is_main_group:
             self._compare_with_recorded_step()
         self._as_of = max(self._as_of, self._updates)
+        self._owe_epochs_start()
         if step == self._recorded:  # A replay does none of this step's work, which may not be over.
             self._run.adapter.leave_step_owed()
         return step > self._recorded and (self._has_claimed or not is_main_group)
@@ -262,6 +268,16 @@ class Records:
                 self._load(later, as_of)
 
         return finish
+
+    def claim_for_epochs_start(self) -> bool:
+        """Returns whether this group has been given the step before, and now has the records."""
+        step, self._inherited = self._inherited, None
+        if step is None or step + 1 != self._run.current_log_step or not self._run.is_main_group:
+            return False
+        self._note_step(step)
+        with replaced(self, "_is_resuming", True):
+            self._read(warn=False)
+        return self._has_claimed
 
     def first_to_begin(
         self, updates: int, name: str, own: dict[str, Any]
@@ -403,9 +419,14 @@ class Records:
         elif scratch := self._make_scratch(path).decode():
             self._commit(_Moves([(path, os.path.join(scratch, "removed"))], scratch))
 
+    def _owe_epochs_start(self) -> None:
+        if self.owes_epoch_starts and self._keeper.ends_epoch(self.updates):
+            self._run.adapter.owe_step_until_next_pass()
+
     def _finish_previous_step(self) -> None:
         """For `Run.on_takeover`."""
-        step = self._run.current_log_step
+        step = self._inherited = self._run.current_log_step
+        self._owe_epochs_start()
 
         def has_note() -> bool:
             header = self._header(self._note)
@@ -650,6 +671,9 @@ class Records:
         """Returns whether this process still owns the records."""
         if self._claim is None:
             return False
+        kept = self._own_folder / f"step-{self._latest}-{self._updates}"
+        if self._run.current_log_step > self._latest:  # A save in a pass reopens no earlier work.
+            is_midway, keep = self.is_midway, keep and not kept.exists()
         try:
             if self._owns():
                 self._keeper.stop_if_asked()
@@ -659,7 +683,6 @@ class Records:
             values = self._keeper.save_records() | {"updates": self._updates}
             self._replace(self._path, values, header)
             if keep:
-                kept = self._own_folder / f"step-{self._latest}-{self._updates}"
                 self._replace(kept, self._rewindable(values), {"digest": self._digest})
         except FileNotFoundError:
             if self._claim.exists():

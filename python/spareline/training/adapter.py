@@ -97,6 +97,15 @@ class Adapter:
         """The body skips what follows the latest step, so its end must not count as that work."""
         self._loop.follow_up.abandon()
 
+    def owe_step_until_next_pass(self) -> None:
+        """What follows the latest step goes on in the next pass, up to its `settle_step`."""
+        loop = self._loop
+        loop.follow_up.goes_on = loop.position.step != loop.trainer.last_step
+
+    def settle_step(self) -> None:
+        """Lets the groups go on that `owe_step_until_next_pass` has kept waiting."""
+        self._loop.follow_up.report()
+
     @contextmanager
     def outside_main_group(self) -> Iterator[None]:
         """Makes `run.is_main_group` false, for hooks whose step another group has recorded."""

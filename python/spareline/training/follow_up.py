@@ -49,6 +49,9 @@ class FollowUp:
         #: For a trainer: whether the pass after this many updates waits for that step's owner.
         self.waits_after: Callable[[int], bool] = lambda _: False
         self._deferred = 0
+        #: For a trainer: whether the work goes on in the next pass, until that calls `report`.
+        self.goes_on = False
+        self._unreported: int | None = None
         #: False for a trainer that makes up for the run's last step by itself.
         self.covers_last_step = True
         #: The latest step whose `on_step` this process has run in the main group.
@@ -95,6 +98,7 @@ class FollowUp:
 
     def begin(self, step: int) -> None:
         self._begun, self.is_costly, self._failed_block = step, False, None
+        self.goes_on = False
 
     def abandon(self) -> None:
         """The work is still owed."""
@@ -109,7 +113,13 @@ class FollowUp:
 
     def end(self) -> None:
         if (step := self._leave_work()) is not None and self._host is not None:
-            self.finished = step
+            self.finished = self._unreported = step
+            if not self.goes_on:
+                self.report()
+
+    def report(self) -> None:
+        step, self._unreported = self._unreported, None
+        if step is not None and self._host is not None:
             self._host.report_follow_up(step, self.is_costly)
 
     def note_failed_block(self, name: str, error: BaseException) -> None:
@@ -131,7 +141,7 @@ class FollowUp:
                 if device.type == "cuda":
                     torch.cuda.current_stream(device).query()
                 launcher.report({"gave_up": {"step": self._begun, "block": block}})
-                self.is_costly = True
+                self.is_costly, self.goes_on = True, False
                 self.end()
         self.abandon()
 

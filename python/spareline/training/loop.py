@@ -354,6 +354,8 @@ class Loop:
     def _answer(self, done: Done) -> None:
         """For the task that has led to this stage."""
         self._held.close()
+        if not isinstance(done, Done.Deferred | Done.Repeated):
+            self.follow_up.report()  # The others must not wait for a pass that cannot begin.
         if self.trainer.sharding is not None:
             self.trainer.sharding.end_task()
         else:
@@ -373,6 +375,7 @@ class Loop:
                     check()
                 task = self._waiting or host.next_task(check)
                 if isinstance(task, Task.End):
+                    self.follow_up.report()
                     self._leave_unless_finished(task)
                 if self._needs_loop(task):
                     self._waiting = task
@@ -556,6 +559,7 @@ class Loop:
         if step is None or self.link.connection is None or self.follow_up.has_counted_twice():
             return
         signals.note_stop()
+        self.follow_up.goes_on = False
         if self.position.may_hold_garbage and group is not None:
             group.router.check()
         with self.link.in_user_code():

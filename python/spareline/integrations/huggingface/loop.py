@@ -155,6 +155,7 @@ class Loop:
             self._checks,
             self.records,
             self._begin_epoch,
+            self._elect_between_steps,
             has_hooks=bool(scripts_hooks(callbacks, "on_epoch_begin")),
             steps=(self._steps_per_epoch, self._state.max_steps),
             latest=0,  # The trainer has begun the first epoch itself.
@@ -262,7 +263,7 @@ class Loop:
         if run.is_warmup_pass or not self.records.is_next(run.current_log_step):
             self._set_main(False)
         if not run.is_warmup_pass:
-            self._epochs.reach((step - 1) // self._steps_per_epoch)
+            self._epochs.before_pass((step - 1) // self._steps_per_epoch)
         self._seek(step - 1)
         self._trainer.control.should_training_stop = step == self._stops_at
         self._checks.accept_changes()
@@ -465,6 +466,10 @@ class Loop:
             return self._trainer.control if self.records.is_superseded else plain(*args, **kwargs)
 
         return replaced(owner, name, call)
+
+    def _elect_between_steps(self) -> None:
+        self._seek(self._totals["step"])
+        self._elect(self.run.is_main)
 
     def _elect(self, is_main: bool) -> bool:
         """Returns whether this process has just become the main one for the first time."""

@@ -224,6 +224,7 @@ class Loop:
             self._checks,
             self.records,
             self._begin_epoch,
+            self._elect_between_steps,
             has_hooks=bool(scripts_hooks(owners, "on_train_epoch_start")),
             steps=(self._position.steps_per_epoch, self._last_step),
             latest=-1,
@@ -538,10 +539,11 @@ class Loop:
             self._own_metrics = {}
             trainer.should_stop = False
         self._logs.discard()
-        if not run.is_warmup_pass or run.id is None:
-            self._epochs.reach(self._position.epoch_of(step))
         if not run.is_warmup_pass:
+            self._epochs.before_pass(self._position.epoch_of(step))
             self._make_early_saves()
+        elif run.id is None:
+            self._epochs.reach(self._position.epoch_of(step))
         self._position.before_step(step)
         for callback in trainer.checkpoint_callbacks:
             # A host that has just joined must not take the previous step for one to save.
@@ -735,6 +737,10 @@ class Loop:
     def resign(self) -> None:
         self._was_main = False
         self._set_main(False)
+
+    def _elect_between_steps(self) -> None:
+        self._position.after_batch(self._progress["step"])
+        self._elect(self.run.is_main)
 
     def _elect(self, is_main: bool) -> None:
         trainer, is_new = self._trainer, is_main and not self._was_main
