@@ -1,4 +1,4 @@
-"""A trainer whose best model is that of step 4, where one group's evaluation is silent."""
+"""A trainer whose best model is that of step 4, where one group's evaluation or save is silent."""
 
 import json
 import sys
@@ -10,13 +10,18 @@ from test_trainer_records import Climb
 out, library, silent = Path(sys.argv[1]), *sys.argv[2:]
 
 
-def evaluate(step: int, is_main: bool) -> None:
-    (out / f"evaluated-{step}").touch()
-    if step == 4 and is_main == (silent == "main") and not (out / "struck").exists():
+def hang(step: int) -> None:
+    if step == 4 and not (out / "struck").exists():
         (out / "struck").touch()
         while not (out / "evaluated-6").exists():
             time.sleep(0.1)
         (out / "woke").touch()
+
+
+def evaluate(step: int, is_main: bool) -> None:
+    (out / f"evaluated-{step}").touch()
+    if silent == ("main" if is_main else "other"):
+        hang(step)
     while library == "shared" and step == 4 and not (out / "struck").exists():
         time.sleep(0.1)  # This group must not take the other's share too.
 
@@ -26,6 +31,8 @@ def with_two_batches(trainer) -> None:
 
 
 climb = Climb(out / "model", 20, aim=4, patience=3, while_evaluating=evaluate)
+if silent == "save":
+    climb = climb._replace(while_saving=hang)
 if library == "lightning":
     result = climb.lightning(min_steps=8)  # Step 4 then ends an epoch.
 elif library == "shared":

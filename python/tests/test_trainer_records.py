@@ -609,7 +609,13 @@ def test_an_evaluation_that_has_ended_two_processes_counts_once(stub, monkeypatc
 
 
 @pytest.mark.parametrize(
-    ("library", "silent"), [("huggingface", "main"), ("lightning", "main"), ("lightning", "other")]
+    ("library", "silent"),
+    [
+        ("huggingface", "main"),
+        ("huggingface", "save"),
+        ("lightning", "main"),
+        ("lightning", "other"),
+    ],
 )
 def test_a_silent_evaluation_is_left_behind_and_costs_no_save(
     cluster: Cluster, library: str, silent: str

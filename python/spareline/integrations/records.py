@@ -29,6 +29,7 @@ import logging
 import math
 import os
 import shutil
+import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 from copy import deepcopy
@@ -48,6 +49,7 @@ from spareline.integrations.encoding import decode, encode, fingerprint
 from spareline.integrations.files import move, sync
 from spareline.integrations.first_folder import FirstFolder
 from spareline.integrations.hooks import replaced
+from spareline.integrations.patience import Patience
 
 _TAKE_OVERS_MAX = 4
 
@@ -141,8 +143,7 @@ class Records:
             )
         self._run, self._folder, self._device = run, Path(folder).absolute(), device
         self._counters, self._keeper, self._first_folder = counters, keeper, FirstFolder(store)
-        # A process that is left behind loses the records to the next main one, and so its save.
-        run.evaluating_s = math.inf
+        self._patience = Patience(run, lambda: self._own_folder)
         run.on_takeover = self._finish_previous_step
         run.adapter.manage_follow_up(waits_after=keeper.ends_epoch)
         self._has_note = self._is_resuming = self._is_evaluating = False
@@ -240,6 +241,7 @@ class Records:
             self._compare_with_recorded_step()
         self._as_of = max(self._as_of, self._updates)
         self._owe_epochs_start()
+        self._patience.begin_step()
         if step == self._recorded:  # A replay does none of this step's work, which may not be over.
             self._run.adapter.leave_step_owed()
         return step > self._recorded and (self._has_claimed or not is_main_group)
@@ -329,6 +331,7 @@ class Records:
         """For all that follows a commit."""
         try:
             yield
+            self._patience.end_step()
             if self._has_note and self._claim is not None:
                 with suppress(FileNotFoundError):  # The note is the next owner's.
                     self._note.replace(self._claim / "note")
@@ -357,7 +360,8 @@ class Records:
         `is_declared` says that the script has put a `run.evaluating()` of its own around them.
         """
         is_watched = self._has_note and not (is_declared or self._is_resuming)
-        with self._run.adapter.waited_for_only_at_work() if is_watched else nullcontext():
+        watched = self._run.adapter.waited_for_only_at_work() if is_watched else nullcontext()
+        with watched, self._patience.not_counting():
             yield
             if self._has_note:
                 # The time that is declared from here on would cover a GPU or a rank that hangs.
@@ -394,13 +398,17 @@ class Records:
         scratch = self._from_rank_0(lambda: self._make_scratch(None if in_place else path)).decode()
         if scratch:
             staged = path if in_place else os.path.join(scratch, os.path.basename(path))
+            began_at = time.monotonic()
             try:
-                write(staged)
+                # A repeat would write to the same place at the same time.
+                with self._run.evaluating(math.inf) if in_place else nullcontext():
+                    write(staged)
             except Exception:
                 # The next owner has removed the scratch folder.
                 if self._claim is None or self._owns():
                     raise
             self._sync(staged)
+            self._patience.learn(time.monotonic() - began_at)
             self._drop(path)
             self._files.append(_File(path, self._updates, self._latest))
             moves = _Moves() if in_place else _Moves([(staged, path)], scratch)
@@ -427,6 +435,7 @@ class Records:
         """For `Run.on_takeover`."""
         step = self._inherited = self._run.current_log_step
         self._owe_epochs_start()
+        self._patience.begin_repeat()
 
         def has_note() -> bool:
             header = self._header(self._note)
@@ -501,6 +510,7 @@ class Records:
         # A process that wakes in the step before must not take the records from its successor.
         self._claimed_in = self._latest + self._is_resuming
         self._move_to(self._from_rank_0(self._find_first_folder))
+        self._patience.recall()
         self._has_claimed = bool(self._from_rank_0(lambda: self._try_to_claim(is_lost=is_lost)))
         content = self._from_rank_0(lambda: self._path.read_bytes() if self._path.exists() else b"")
         if not content:

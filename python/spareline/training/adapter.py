@@ -28,6 +28,17 @@ class Adapter:
         return self._loop.trainer.known.digest
 
     @property
+    def state_bytes(self) -> int:
+        """About how large the state of all of this group's ranks is."""
+        trainer = self._loop.trainer
+        return trainer.state.size_bytes() * (1 if trainer.slot is None else trainer.slot.ranks)
+
+    @property
+    def is_at_last_step(self) -> bool:
+        """Whether `run.current_step` is the last that the script has asked for."""
+        return self._loop.position.step == self._loop.trainer.last_step
+
+    @property
     def evaluating_depth(self) -> int:
         """How many `run.evaluating()` blocks are open."""
         return self._loop.evaluations.depth
@@ -99,8 +110,7 @@ class Adapter:
 
     def owe_step_until_next_pass(self) -> None:
         """What follows the latest step goes on in the next pass, up to its `settle_step`."""
-        loop = self._loop
-        loop.follow_up.goes_on = loop.position.step != loop.trainer.last_step
+        self._loop.follow_up.goes_on = not self.is_at_last_step
 
     def settle_step(self) -> None:
         """Lets the groups go on that `owe_step_until_next_pass` has kept waiting."""
@@ -117,8 +127,8 @@ class Adapter:
             trainer.is_main_group = usual
 
     def waited_for_only_at_work(self) -> AbstractContextManager[None]:
-        """For work that another group can repeat, inside a `run.evaluating(math.inf)`.
+        """For work that another group can repeat, inside a `run.evaluating()`.
 
         The other groups go on once it has been silent for `late_max_s`.
         """
-        return self._loop.link.waited_for_only_at_work()
+        return self._loop.link.waited_for_only_at_work(self._loop.evaluations.default_s)

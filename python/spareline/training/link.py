@@ -114,8 +114,8 @@ class Link:
                 yield
 
     @contextmanager
-    def waited_for_only_at_work(self) -> Iterator[None]:
-        """For a part of a block that has declared all of `user_code_s`."""
+    def waited_for_only_at_work(self, then_s: float) -> Iterator[None]:
+        """For a part of a block that has declared a time. The rest of it gets `then_s`."""
         if self.connection is None:
             yield
             return
@@ -125,7 +125,7 @@ class Link:
             with watching(partial(host.note_script_progress, 0.0), limit_s):
                 yield
         finally:
-            host.note_script_progress(limit_s)
+            host.note_script_progress(min(then_s, limit_s))
 
     def stop_watching(self) -> None:
         self.snapshots.close()

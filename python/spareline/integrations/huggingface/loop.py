@@ -484,7 +484,7 @@ class Loop:
         # Callbacks open their logs in `on_train_begin`, if they are on the main process. The call
         # must not reset what they have counted since.
         counted = self.save_records()
-        with self.run.evaluating(), self._inputs.loading():
+        with self.run.evaluating(math.inf), self._inputs.loading():
             self._repeat("on_train_begin")
             self._call("on_train_begin", self._reporters)
             if self._state.global_step == 1:

@@ -748,7 +748,7 @@ class Loop:
         self._set_main(is_main)
         if not is_new:
             return
-        with self.run.evaluating(), self._inputs.loading():
+        with self.run.evaluating(math.inf), self._inputs.loading():
             logs.reopen(trainer)
             if self._was_elected:
                 return
