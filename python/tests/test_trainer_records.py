@@ -25,9 +25,10 @@ import trainer_faults
 from cluster import Cluster
 from conftest import NEEDS_GPU
 from spareline.errors import GroupBroken
-from spareline.integrations import huggingface
+from spareline.integrations import huggingface, ranks
 from spareline.integrations.lightning import SparelineStrategy
-from spareline.integrations.records import Records, _Moves
+from spareline.integrations.moves import Moves
+from spareline.integrations.records import Records
 
 pytestmark = pytest.mark.filterwarnings("ignore:::lightning", "ignore:Detected call of")
 SLOW = pytest.mark.skipif("FULL_FAULTS" not in os.environ, reason="`make test-struck-loops` has it")
@@ -541,7 +542,7 @@ def test_a_rank_that_has_evaluated_declares_no_time_until_all_have(monkeypatch, 
     """A group is late only once all of its ranks are."""
     calls = MagicMock()
     monkeypatch.setattr(spareline.Adapter, "waited_for_only_at_work", calls.watch)
-    monkeypatch.setattr(Records, "_wait_for_ranks", calls.meet)
+    monkeypatch.setattr(ranks, "wait_for_ranks", calls.meet)
     train(2, aim=2)
     assert [it[0] for it in calls.mock_calls[1:4]] == [
         "watch().__enter__",
@@ -792,7 +793,7 @@ def test_a_link_replaces_the_folder_of_a_sharded_checkpoint(tmp_path):
     for name in "last.ckpt", "best.ckpt", "scratch":
         (tmp_path / name).mkdir()
     (staged := tmp_path / "scratch/last.ckpt").symlink_to("best.ckpt")
-    _Moves([(str(staged), str(tmp_path / "last.ckpt"))], str(staged.parent)).make()
+    Moves([(str(staged), str(tmp_path / "last.ckpt"))], str(staged.parent)).make()
     assert os.readlink(tmp_path / "last.ckpt") == "best.ckpt"
 
 

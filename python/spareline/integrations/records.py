@@ -30,7 +30,7 @@ import math
 import os
 import shutil
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from copy import deepcopy
 from functools import partial
@@ -44,11 +44,13 @@ import torch.distributed as dist
 
 from spareline import Run, tree
 from spareline.errors import ExitReason, RunExit, refusal
+from spareline.integrations import ranks
 from spareline.integrations.branch import Branch
 from spareline.integrations.encoding import decode, encode, fingerprint
-from spareline.integrations.files import move, sync
+from spareline.integrations.files import sync
 from spareline.integrations.first_folder import FirstFolder
 from spareline.integrations.hooks import replaced
+from spareline.integrations.moves import Moves, names_in, remove_folder
 from spareline.integrations.patience import Patience
 
 _TAKE_OVERS_MAX = 4
@@ -103,26 +105,6 @@ class _File(NamedTuple):
     def aside(self, suffix: str = "") -> str:
         folder, name = os.path.split(self.path)
         return os.path.join(folder, "_abandoned", f"step-{self.log_step}{suffix}", name)
-
-
-class _Moves(NamedTuple):
-    """Renames that can be made again. Most lead into or out of `scratch`, which then goes."""
-
-    pairs: Sequence[Sequence[str]] = ()
-    scratch: str | None = None
-
-    def make(self) -> None:
-        for source, target in self.pairs:
-            if self.scratch is not None and "://" in source:
-                _move_objects(source, target)
-            elif self.scratch is not None:
-                move(Path(source), Path(target))
-            elif os.path.lexists(source) and not os.path.lexists(target):
-                Path(target).parent.mkdir(parents=True, exist_ok=True)
-                move(Path(source), Path(target))
-            sync(target)
-        if self.scratch is not None:
-            _remove(self.scratch)
 
 
 class Records:
@@ -312,7 +294,7 @@ class Records:
         def find_lost_steps() -> bytes:
             return b"lost" * (step < min(self._committed.pop(self._path, 0), self._step_in_file()))
 
-        if self._from_rank_0(find_lost_steps):
+        if ranks.from_rank_0(find_lost_steps):
             self._note_step(step)
             self._read(warn=False, is_lost=True)
         for _ in range(_TAKE_OVERS_MAX):
@@ -351,7 +333,7 @@ class Records:
             return b""
 
         if self._run.is_main_group:
-            self._has_note, self._is_evaluating = bool(self._from_rank_0(write)), True
+            self._has_note, self._is_evaluating = bool(ranks.from_rank_0(write)), True
 
     @contextmanager
     def repeatable(self, *, is_declared: bool = False) -> Iterator[None]:
@@ -366,9 +348,9 @@ class Records:
             if self._has_note:
                 # The time that is declared from here on would cover a GPU or a rank that hangs.
                 torch.zeros(1, device=self._device).item()
-                self._wait_for_ranks()
+                ranks.wait_for_ranks()
         # The hooks that follow must not log and save in two processes.
-        if self._is_evaluating and not self._from_rank_0(lambda: b"ours" * self._owns()):
+        if self._is_evaluating and not ranks.from_rank_0(lambda: b"ours" * self._owns()):
             self._is_superseded = True
             self._keeper.resign()
 
@@ -382,7 +364,7 @@ class Records:
 
     def write(self, *, keep: bool = False, is_midway: bool = False) -> None:
         """`keep` lets a rewind return to these records."""
-        self._commit(_Moves(), keep=keep, is_midway=is_midway)
+        self._commit(Moves(), keep=keep, is_midway=is_midway)
 
     def save(self, path: str, write: Callable[[str], None], *, in_place: bool = False) -> bool:
         """All ranks call it. `write` gets another path, unless the storage cannot rename.
@@ -391,11 +373,11 @@ class Records:
         """
         path = _absolute(path)
         if not self._has_claimed:  # A hook saves before its process has seen a step as main.
-            if is_due := bool(self._from_rank_0(self._flag_unless_passed)):
+            if is_due := bool(ranks.from_rank_0(self._flag_unless_passed)):
                 write(path)
                 self._sync(path)
             return is_due
-        scratch = self._from_rank_0(lambda: self._make_scratch(None if in_place else path)).decode()
+        scratch = ranks.from_rank_0(lambda: self._make_scratch(None if in_place else path)).decode()
         if scratch:
             staged = path if in_place else os.path.join(scratch, os.path.basename(path))
             began_at = time.monotonic()
@@ -411,8 +393,8 @@ class Records:
             self._patience.learn(time.monotonic() - began_at)
             self._drop(path)
             self._files.append(_File(path, self._updates, self._latest))
-            moves = _Moves() if in_place else _Moves([(staged, path)], scratch)
-            if self._from_rank_0(lambda: b"saved" if self._commit(moves, keep=True) else b""):
+            moves = Moves() if in_place else Moves([(staged, path)], scratch)
+            if ranks.from_rank_0(lambda: b"saved" if self._commit(moves, keep=True) else b""):
                 return True
         self._is_superseded = True
         self._keeper.resign()
@@ -422,10 +404,10 @@ class Records:
         """Only rank 0 acts. The keeper's records must no longer refer to `path`."""
         self._drop(path := _absolute(path))
         if in_place is not None:
-            if self._commit(_Moves()):
+            if self._commit(Moves()):
                 in_place()
         elif scratch := self._make_scratch(path).decode():
-            self._commit(_Moves([(path, os.path.join(scratch, "removed"))], scratch))
+            self._commit(Moves([(path, os.path.join(scratch, "removed"))], scratch))
 
     def _owe_epochs_start(self) -> None:
         if self.owes_epoch_starts and self._keeper.ends_epoch(self.updates):
@@ -462,7 +444,7 @@ class Records:
                     return self._note.read_bytes()
             return b"no note"
 
-        if not (found := self._from_rank_0(find)):
+        if not (found := ranks.from_rank_0(find)):
             return
         place = self._keeper.unfinished(has_seen=step == self._latest)
         if place is None and found != b"begun":
@@ -473,7 +455,7 @@ class Records:
             self._note_step(step)
             self._read(warn=False)
             self._compare_with_recorded_step()
-            if self._has_claimed and (content := self._from_rank_0(take)):
+            if self._has_claimed and (content := ranks.from_rank_0(take)):
                 with self.observing():
                     if content != b"no note":
                         self._has_note = True
@@ -501,7 +483,7 @@ class Records:
                     return b"lost"
             return b"stale" if self._step_in_file() < self._recorded else b""
 
-        if self._latest <= self._recorded and (found := self._from_rank_0(compare)):
+        if self._latest <= self._recorded and (found := ranks.from_rank_0(compare)):
             self._read(warn=False, is_lost=found == b"lost")
 
     def _read(self, *, warn: bool, is_lost: bool = False) -> None:
@@ -509,10 +491,10 @@ class Records:
         has_lost_a_save, self._is_superseded = self._is_superseded, False
         # A process that wakes in the step before must not take the records from its successor.
         self._claimed_in = self._latest + self._is_resuming
-        self._move_to(self._from_rank_0(self._find_first_folder))
+        self._move_to(ranks.from_rank_0(self._find_first_folder))
         self._patience.recall()
-        self._has_claimed = bool(self._from_rank_0(lambda: self._try_to_claim(is_lost=is_lost)))
-        content = self._from_rank_0(lambda: self._path.read_bytes() if self._path.exists() else b"")
+        self._has_claimed = bool(ranks.from_rank_0(lambda: self._try_to_claim(is_lost=is_lost)))
+        content = ranks.from_rank_0(lambda: self._path.read_bytes() if self._path.exists() else b"")
         if not content:
             origin = self._counters.get("origin")
             if has_lost_a_save or origin:
@@ -578,7 +560,7 @@ class Records:
             return json.dumps(left).encode()
 
         end = self._latest if is_lost else math.inf
-        files = [_File(*it) for it in json.loads(self._from_rank_0(find_files))]
+        files = [_File(*it) for it in json.loads(ranks.from_rank_0(find_files))]
         self._files = [it for it in files if it.log_step < end]
         suffix = f"-lost-{uuid4().hex[:8]}"
         lost = [(it.place(old), it.aside(suffix)) for it in files if it.log_step >= end]
@@ -592,7 +574,7 @@ class Records:
         pairs = [(it.place(old), it.place(self._branch), it.path) for it in self._files]
         leaving = [(a, b) for a, b, path in pairs if a == path != b]
         returning = [(a, b) for a, b, path in pairs if a != path == b]
-        if self._commit(_Moves(lost + leaving + returning)):
+        if self._commit(Moves(lost + leaving + returning)):
             for kept in list(self._own_folder.glob("step-*")):
                 if _numbers(kept)[0] >= end:
                     kept.unlink(missing_ok=True)
@@ -607,7 +589,7 @@ class Records:
             ours = [it for it in kept if it[0] < end and branch.has(it[1], it[0])]
             return kept[max(ours)].read_bytes() if ours else b""
 
-        content = self._from_rank_0(find)
+        content = ranks.from_rank_0(find)
         return decode(content, self._device)[1] if content else {}
 
     def _at_start(self) -> tuple[dict[str, Any], list[_File]]:
@@ -616,7 +598,7 @@ class Records:
         if (origin := self._counters.get("origin")) is None:
             return initial, []
         path, last = self._folder / f"spareline-{origin['run']}.records", origin["log_step"]
-        if not (content := self._from_rank_0(lambda: path.read_bytes() if path.exists() else b"")):
+        if not (content := ranks.from_rank_0(lambda: path.read_bytes() if path.exists() else b"")):
             return initial, []
         header, values = decode(content, self._device)
         branch, step = Branch.of(origin["counters"], last), int(header["step"])
@@ -648,7 +630,7 @@ class Records:
         self._claim = claim
         if not self._path.exists():
             self._first_folder.write(self._run.id, self._folder)
-        _Moves(*json.loads(self._header().get("moves", "[]"))).make()
+        Moves(*json.loads(self._header().get("moves", "[]"))).make()
         return b"claimed"
 
     def _owns(self) -> bool:
@@ -664,11 +646,11 @@ class Records:
         if beside is None:
             return b"none" if self._owns() else b""
         folder, prefix = os.path.dirname(beside), f"{self._own_folder.name}-scratch-"
-        left_over = [it for it in _names_in(folder) if it.startswith(prefix)]
+        left_over = [it for it in names_in(folder) if it.startswith(prefix)]
         if not self._owns():
             return b""
         for each in left_over:
-            _remove(os.path.join(folder, each))
+            remove_folder(os.path.join(folder, each))
         scratch = os.path.join(folder, f"{prefix}{uuid4().hex}")
         if "://" in scratch:
             storage, path = fsspec.url_to_fs(scratch)
@@ -677,7 +659,7 @@ class Records:
             os.makedirs(scratch, exist_ok=True)
         return scratch.encode()
 
-    def _commit(self, moves: _Moves, *, keep: bool = False, is_midway: bool = True) -> bool:
+    def _commit(self, moves: Moves, *, keep: bool = False, is_midway: bool = True) -> bool:
         """Returns whether this process still owns the records."""
         if self._claim is None:
             return False
@@ -700,7 +682,7 @@ class Records:
             self._keeper.resign()
             # The next owner may be making these moves, if the records had been replaced.
             if moves.scratch is not None and moves.scratch not in self._header().get("moves", ""):
-                _remove(moves.scratch)
+                remove_folder(moves.scratch)
             return False
         moves.make()
         return True
@@ -742,68 +724,14 @@ class Records:
 
     def _sync(self, path: str) -> None:
         """A rank's part of a checkpoint may be only in the cache of its own machine."""
-        self._wait_for_ranks()
+        ranks.wait_for_ranks()
         sync(path)
-        self._wait_for_ranks()
-
-    def _wait_for_ranks(self) -> None:
-        if device := _device_for_collectives():
-            dist.all_reduce(mark := torch.zeros(1, device=device))
-            mark.item()
-
-    def _from_rank_0(self, read: Callable[[], bytes]) -> bytes:
-        """The ranks of a group evaluate and save together, so they must act on the same answer."""
-        if not (device := _device_for_collectives()):
-            return read()
-        # As tensors, because an object would be unpickled, and anybody may have sent it.
-        content = read() if dist.get_rank() == 0 else b""
-        size = torch.tensor([len(content)], device=device)
-        dist.broadcast(size, 0)
-        if not (length := int(size)):
-            return b""
-        data = torch.frombuffer(bytearray(content.ljust(length)), dtype=torch.uint8).to(device)
-        dist.broadcast(data, 0)
-        return data.cpu().numpy().tobytes()
+        ranks.wait_for_ranks()
 
 
 def has_records(folder: Path) -> bool:
     """Whether a Spareline run has trained with this as its trainer's folder."""
     return any(folder.glob("spareline-*.records"))
-
-
-def _device_for_collectives() -> str | None:
-    if not dist.is_initialized() or dist.get_world_size() == 1:
-        return None
-    return "cpu" if "cpu:" in dist.get_backend_config() else "cuda"
-
-
-def _move_objects(source: str, target: str) -> None:
-    """An object store copies by itself, so a process that pauses holds no write back."""
-    storage, old = fsspec.url_to_fs(source)
-    storage.invalidate_cache()
-    for each in storage.find(old):
-        new = fsspec.url_to_fs(target)[1] + each.removeprefix(old)
-        with suppress(FileNotFoundError):  # Another process has made this move.
-            storage.makedirs(os.path.dirname(new), exist_ok=True)
-            storage.mv(each, new)
-
-
-def _names_in(folder: str) -> list[str]:
-    with suppress(FileNotFoundError):
-        if "://" not in folder:
-            return os.listdir(folder)
-        storage, path = fsspec.url_to_fs(folder)
-        storage.invalidate_cache()
-        return [os.path.basename(it.rstrip("/")) for it in storage.ls(path, detail=False)]
-    return []
-
-
-def _remove(folder: str) -> None:
-    if "://" not in folder:
-        return shutil.rmtree(folder, ignore_errors=True)
-    storage, path = fsspec.url_to_fs(folder)
-    with suppress(OSError):
-        storage.rm(path, recursive=True)
 
 
 def _numbers(path: Path) -> tuple[int, ...]:
