@@ -48,7 +48,7 @@ class SmallState(NamedTuple):
         self, extras: Mapping[str, Content], *, also_replaced: bool
     ) -> "SmallState":
         """Lets go of the other large ones. Those of an entry that has lost any count as gone."""
-        now, gone = _large_in(extras), {}
+        now, gone = _large_in(extras), dict[str, tuple[torch.Tensor, int]]()
         for own in self.entries.values() if self.large else ():
             paths = self.large.keys() & tree.tensor_names(list(own.values.values()))
             if also_replaced or paths - now.keys():

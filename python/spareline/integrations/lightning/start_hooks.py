@@ -41,10 +41,11 @@ class StartHooks:
         both = self._trainer, self._module
         own = [it for it in callbacks if not type(it).__module__.startswith("lightning.")]
         calls: list[tuple[partial[None], bool]] = []
+        stage: dict[str, Any] = {"stage": TrainerFn.FITTING}
         for owner in self._trainer.datamodule, *own, self._module:
             if owner is not None and _lacks_what_setup_assigns(owner):
                 arguments = both if isinstance(owner, Callback) else ()
-                calls.append((partial(owner.setup, *arguments, stage=TrainerFn.FITTING), False))
+                calls.append((partial(owner.setup, *arguments, **stage), False))
         for hook in _START_HOOKS:
             calls += [
                 (partial(getattr(it, hook), *both), overrides(it, Callback, hook)) for it in own
