@@ -37,7 +37,7 @@ def _remembered(module: nn.Module) -> dict[str, object]:
     return {key: value for key, value in held.items() if key.endswith(_REMEMBERED)}
 
 
-@torch.compiler.disable
+@torch.compiler.disable  # type: ignore[untyped-decorator]
 def _put_back(first: dict[str, object], module: nn.Module, *_: object) -> None:
     changed = [key for key, now in _remembered(module).items() if now is not first.get(key)]
     if any(key.endswith(_LENGTH) for key in changed):
