@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{GroupId, Step};
-use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Shape, World};
+use spareline_protocol::GroupId;
+use spareline_sim::{Disk, Fault, Flaw, Node, Shape, World};
 
 fn crash(node: Node, disk: Disk) -> Fault {
     Fault::Crash { node, disk, loses_power: true }
