@@ -36,7 +36,7 @@ fn a_clone_is_stopped_by_commits_that_no_checkpoint_shows() {
     let before = Vec::from_iter(names());
     original.start(&["c0"]);
     eventually("the store shows that the original has gone on", || {
-        names().find(|it| !before.contains(it) && it.extension() == Some("committed".as_ref()))
+        names().find(|it| !before.contains(it) && it.to_string_lossy().contains("/committed-"))
     });
 
     clone.start(&["c0", "h0", "h1"]);

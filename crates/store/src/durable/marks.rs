@@ -10,7 +10,8 @@ use spareline_protocol::{LogId, RunId};
 
 use super::store::{Store, StoreError, unavailable};
 
-const SUFFIX: &str = ".committed";
+/// It sorts before the checkpoints, so that a listing of the folder still ends with the newest.
+const PREFIX: &str = "committed-";
 
 impl Store {
     /// The entries that leaders have marked as committed.
@@ -18,7 +19,7 @@ impl Store {
         if !self.may_have(run).await? {
             return Ok(Vec::new());
         }
-        let log_id = |name: &str| parse_log_id(name.strip_suffix(SUFFIX)?);
+        let log_id = |name: &str| parse_log_id(name.strip_prefix(PREFIX)?);
         let marks = self.list(&Path::from(run.to_string()), log_id).await?;
         Ok(marks.into_iter().map(|(log_id, _)| log_id).collect())
     }
@@ -50,7 +51,7 @@ impl Store {
 }
 
 fn path(run: RunId, log_id: LogId) -> Path {
-    Path::from(format!("{run}/{}{SUFFIX}", name_of(log_id)))
+    Path::from(format!("{run}/{PREFIX}{}", name_of(log_id)))
 }
 
 /// An entry, as the names of objects spell it.

@@ -3,7 +3,7 @@
 //! ```text
 //! RUN/run.json                               written by `spareline init`
 //! RUN/term-7-index-90.run.json               a later version, as after a rewind
-//! RUN/term-7-index-95.committed              empty: the log has come this far
+//! RUN/committed-term-7-index-95              empty: the log has come this far
 //! RUN/step-000000000015/r0.0-of-6.CHECKSUM.safetensors
 //! RUN/step-000000000015/manifest.json        written last, removed first
 //! ```
