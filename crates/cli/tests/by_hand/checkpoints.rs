@@ -249,7 +249,7 @@ fn a_stop_fails_if_the_last_step_is_not_in_the_store() {
     eventually("a later step", || run.steps_of("committed").pop().filter(|&step| step > saved));
     // With hosts alive, the stop would keep trying for two minutes.
     run.hosts.iter_mut().for_each(|host| host.kill().unwrap());
-    let said = output(&run.dir, "stop --config run.toml --wait", 1);
+    let said = output(&run.dir, "stop --config run.toml --now --wait", 1);
     assert!(said.contains(&format!("the newest checkpoint there is of step {saved}")), "{said}");
 }
 
