@@ -351,7 +351,7 @@ class UnsavedVariables:
         is_deleted = name in saved and now is MISSING
         if is_deleted or is_same(saved.get(name, self._first[variable]), now):
             return True
-        if _is_time(now) or _is_copy(before, now):
+        if _is_time(now) or _is_copy(before, now) or self._state.attributes.is_reset_to(name, now):
             return True
         if not issubclass(type(now), SCALARS) and variable.key not in self._search.members:
             self._forget(variable)  # It has become a library's cache, or an activation.

@@ -21,11 +21,13 @@ from spareline.data.batch import seed_everything
 from spareline.data.microbatches import _pause_generators
 from spareline.errors import RestartRequired
 from spareline.heuristics import Check, host_locals
-from spareline.integrations.hooks import HookChecks, names_in
+from spareline.integrations.hooks import HookChecks, is_short_list, names_in
 from spareline.integrations.records import Records
 from spareline.integrations.start import Start
 from spareline.state.model import _TRAINABLE
 
+# A hook that reads one of these, like one that reads the weights, finds other values if it is late.
+_OF_THE_STEP = {"param_groups", "get_last_lr", "_get_learning_rate", "num_input_tokens_seen"}
 _UNFREEZING = {"requires_grad=", "requires_grad_", "unfreeze"}
 
 
@@ -38,11 +40,13 @@ class EpochStarts:
         begin: Callable[[int], None],
         elect: Callable[[], None],
         *,
-        has_hooks: bool,
+        hooks: Sequence[Any],
         steps: tuple[int, int | None],
         latest: int,
     ) -> None:
-        """`steps` counts those of an epoch and of the run. The script has hooks if `has_hooks`."""
+        """`steps` counts those of an epoch and of the run. `hooks` are the script's own."""
+        has_hooks = bool(hooks)
+        self._read_the_step = any(not _OF_THE_STEP.isdisjoint(names_in(it)) for it in hooks)
         self._run, self._checks, self._records, self._begin = run, checks, records, begin
         self._has_hooks, self._steps, self._latest = has_hooks, steps, latest
         self._elect, records.owes_epoch_starts = elect, has_hooks
@@ -94,6 +98,7 @@ class EpochStarts:
         with checks.on_every_host([]):
             finish = self._records.recall(updates)
         before = checks.values()
+        newer = self._run.adapter.set_since(updates) if is_late else {}
         with _seeded(hash((self._seed, self._latest)) % (1 << 63)), _WeightReads() as weights:
             keys = {*self._call_hooks(), "requires_grad"} - host_locals
         now = checks.values()
@@ -101,12 +106,14 @@ class EpochStarts:
             if name.rpartition(".")[2] in keys and not _is_time(now[name]):
                 self._decided.add(name)
         with checks.on_every_host([]):
-            had_other_weights = is_late and weights.were_read
-            if is_present or had_other_weights:
-                self._agree(updates, now, is_late=is_late, adopts=had_other_weights)
+            had_other_inputs = is_late and (weights.were_read or self._read_the_step)
+            if is_present or had_other_inputs:
+                self._agree(updates, now, set(newer), adopts=had_other_inputs)
+            checks.assign({it: newer[it] for it in newer.keys() & now.keys()})
             finish()
 
-    def _agree(self, updates: int, ours: dict[str, Any], *, is_late: bool, adopts: bool) -> None:
+    def _agree(self, updates: int, ours: dict[str, Any], newer: set[str], *, adopts: bool) -> None:
+        """The steps since then have put the `newer` values into the state."""
         # Another script, or one for a longer run, may rightly come to other values.
         script = f"{job.command_digest():x}-{self._steps[1]}"
         own = {"values": ours, "decided": sorted(self._decided)}
@@ -114,14 +121,12 @@ class EpochStarts:
             return
         path, first = found
         theirs, names = first["values"], {*self._decided, *first["decided"]}
-        # The steps since then have put the modes into the state.
-        ignored = {"requires_grad", *host_locals} if is_late else host_locals
-        names = {it for it in names if ignored.isdisjoint([it, it.rpartition(".")[2]])}
+        names = {it for it in names - newer if host_locals.isdisjoint([it, it.rpartition(".")[2]])}
         differing = _differing(theirs, ours, names)
         if adopts:
             self._checks.assign({it: theirs[it] for it in differing if it in theirs})
-        elif differing:
-            name = differing[0]
+        # A list may also be a process's own history.
+        elif name := next((it for it in differing if not _is_list(it, ours, theirs)), None):
             with self._run.adapter.halting():
                 Check.HIDDEN_STATE.refuse(
                     f"after the hooks at the start of epoch {self._latest}, `{name}` is "
@@ -171,6 +176,10 @@ def _seeded(seed: int) -> Iterator[None]:
         yield
     finally:
         resume()
+
+
+def _is_list(name: str, *tables: Mapping[str, Any]) -> bool:
+    return any(is_short_list(it.get(name)) for it in tables)
 
 
 def _differing(one: Mapping[str, Any], other: Mapping[str, Any], names: set[str]) -> list[str]:

@@ -10,6 +10,7 @@ import logging
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager
+from copy import copy
 from functools import wraps
 from inspect import isfunction, unwrap
 from itertools import islice
@@ -39,6 +40,7 @@ _TRAINERS_OWN = ("training", "_current_fx_name")
 _SEARCH_DEPTH = 4
 # A callback may also hold a whole dataset.
 _SEARCH_WIDTH = 64
+_LIST_ITEMS_MAX = 1024
 _FRAMEWORKS = ("lightning.", "torch.", "transformers.")
 
 _are_deferred = False
@@ -150,9 +152,9 @@ class HookChecks:
         self._check_no_copies()
 
     def values(self) -> dict[str, Any]:
-        """The numbers, flags and texts of the model, the script and the owners of its hooks."""
+        """The plain values and short lists of the model, the script and its hooks' owners."""
         found = _flat(self._tables) | self.attributes.look()
-        return {name: it for name, it in found.items() if _is_plain(it)}
+        return {k: copy(it) for k, it in found.items() if _is_plain(it) or is_short_list(it)}
 
     def assign(self, values: Mapping[str, Any]) -> None:
         """The names are those of `values`."""
@@ -235,6 +237,11 @@ def _flat(tables: Mapping[str, Mapping[str, Any]]) -> dict[str, Any]:
 
 def _is_plain(value: object) -> bool:
     return type(value) in (bool, int, float, str, type(None), np.float32, np.float64, np.int64)
+
+
+def is_short_list(value: Any) -> bool:
+    is_short = type(value) in (list, tuple) and len(value) <= _LIST_ITEMS_MAX
+    return is_short and all(map(_is_plain, value))
 
 
 def _tensors_in(value: Any, known: set[int], depth: int) -> Iterator[Tensor]:

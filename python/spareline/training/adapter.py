@@ -72,6 +72,10 @@ class Adapter:
         """
         return self._loop.checks.on_every_host(changed)
 
+    def set_since(self, updates: int) -> dict[str, Any]:
+        """The model's attributes that later updates have set. Each of them sets all modes."""
+        return self._loop.trainer.state.attributes.set_since(updates)
+
     def halting(self) -> AbstractContextManager[None]:
         """For the trainer's own checks. Once this host trains, a `BadInputError` halts the run.
 

@@ -156,7 +156,7 @@ class Loop:
             self.records,
             self._begin_epoch,
             self._elect_between_steps,
-            has_hooks=bool(scripts_hooks(callbacks, "on_epoch_begin")),
+            hooks=scripts_hooks(callbacks, "on_epoch_begin"),
             steps=(self._steps_per_epoch, self._state.max_steps),
             latest=0,  # The trainer has begun the first epoch itself.
         )

@@ -225,7 +225,7 @@ class Loop:
             self.records,
             self._begin_epoch,
             self._elect_between_steps,
-            has_hooks=bool(scripts_hooks(owners, "on_train_epoch_start")),
+            hooks=scripts_hooks(owners, "on_train_epoch_start"),
             steps=(self._position.steps_per_epoch, self._last_step),
             latest=-1,
         )
