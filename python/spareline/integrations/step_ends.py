@@ -9,7 +9,7 @@ import inspect
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from functools import cache
+from functools import cache, partial
 from operator import is_
 from types import SimpleNamespace
 from typing import Any
@@ -64,6 +64,14 @@ class StepEnds:
             yield
         finally:
             end()
+
+
+@contextmanager
+def noting_changes(owners: list[Any], undo: list[Callable[[], None]]) -> Iterator[None]:
+    """Adds to `undo` what sets the owners' attributes back to where the block has found them."""
+    holders = [(it, _contents(it)) for it in _holders(owners)]
+    yield
+    undo += (partial(_set_back, it, before, _contents(it)) for it, before in holders)
 
 
 def needs_pass(hook: Callable[..., Any], arguments: tuple[Any, ...]) -> bool:

@@ -93,6 +93,9 @@ class Adapter:
                 the main group has finished what follows that step, as at the end of an epoch.
         """
         self._loop.follow_up.waits_after, self._loop.follow_up.covers_last_step = waits_after, False
+
+    def clears_gradients(self) -> None:
+        """Says that the trainer's hooks expect no gradient once the optimizer has stepped."""
         self._loop.trainer.update.clears_gradients = True
 
     def share_evaluation(self, name: str, function: EvaluateShare) -> dict[str, Any] | None:

@@ -20,6 +20,11 @@ _BLIND, _SEEING = (f"{_TORCH}/", f"{spareline.__path__[0]}/"), f"{_TORCH}/nn/uti
 _OWN: Any = Tensor.grad
 
 
+def applied_to(parameter: Tensor) -> Any:
+    """What the script finds as `grad`. Call it in `on_step`."""
+    return vars(Tensor)["grad"].of(parameter)
+
+
 class AppliedGradient:
     """Hides the `grad` that `Tensor` inherits. `read` gives the gradients, without `factor`."""
 
@@ -50,7 +55,10 @@ class AppliedGradient:
         file = (caller := sys._getframe(1).f_code).co_filename
         is_blind = file.startswith(_BLIND) and not file.startswith(_SEEING)
         is_blind &= caller.co_name != "zero_grad"
-        if (own := _OWN.__get__(tensor)) is not None or is_blind:
+        return _OWN.__get__(tensor) if is_blind else self.of(tensor)
+
+    def of(self, tensor: Tensor) -> Any:
+        if (own := _OWN.__get__(tensor)) is not None:
             return own
         if (key := id(tensor)) not in self._made and (view := self._views.get(key)) is not None:
             # It is a copy, because the host still reads that memory, and will reuse it.

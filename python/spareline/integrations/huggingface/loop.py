@@ -141,6 +141,7 @@ class Loop:
                 on_step=self._commit,
                 partial_updates=not self._committers,
             )
+        self.run.adapter.clears_gradients()
         self._checks = HookChecks(self.run, model, self._observers)
         self._checks.watch_variables([trainer, trainer.compute_loss_func, *callbacks], _IN_A_PASS)
         self._checks.watch_settings(

@@ -47,6 +47,7 @@ from spareline.integrations.hooks import (
 from spareline.integrations.inputs import Inputs
 from spareline.integrations.lightning import logs
 from spareline.integrations.lightning.averaging import Average
+from spareline.integrations.lightning.batch_ends import Counts, KeptGradients
 from spareline.integrations.lightning.folders import Folders, is_in_folder, state_for
 from spareline.integrations.lightning.modes import Modes
 from spareline.integrations.lightning.position import Position
@@ -126,6 +127,8 @@ class Loop:
         self._modes = Modes(self._module)
         others = [it for it in trainer.callbacks if not isinstance(it, ModelCheckpoint)]
         self._step_ends = StepEnds([*others, self._module], "on_train_batch_end")
+        self._gradients = KeptGradients(self._module, self._step_ends.owners)
+        self._counts = Counts(self._module, self._step_ends.owners)
         #: The arguments of the latest step's `on_train_batch_end`.
         self._batch_end: tuple[Any, ...] = ()
         self._logs = logs.HeldLogs(trainer)
@@ -498,6 +501,7 @@ class Loop:
         self._checks.accept_changes()
         self._after_commit.enter_context(self._logs.releasing(commit.stats))
         self._after_commit.enter_context(self._saving_on_exception())
+        self._after_commit.enter_context(self._gradients.shown())
         if self._step_ends.owners:
             self._after_commit.enter_context(self._noting_batch_end(commit.log_step))
 
@@ -552,11 +556,12 @@ class Loop:
         self._losses, self._microbatches = [], len(batches)
         try:
             with self._after_commit, self.records.observing(), closing(by_place(batches)) as placed:
-                for place, batch in placed:
-                    self._train_on(batch, step, place)
+                with self._counts.in_pass():
+                    for place, batch in placed:
+                        self._train_on(batch, step, place)
                 self._observe(step, _MicroBatches([], ends_epoch=self._position.ends_epoch(step)))
         except _NothingToObserve:
-            pass
+            self._counts.take_back()
         except StopIteration:
             raise _skipped_batch() from None
         finally:
@@ -683,6 +688,7 @@ class Loop:
     def _commit(self, commit: Commit) -> None:
         with self._inputs.unchanged():
             self._advance(commit)
+        self._gradients.keep()
 
     def _advance(self, commit: Commit) -> None:
         step = self._progress["step"] = commit.step

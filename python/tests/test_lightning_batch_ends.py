@@ -1,0 +1,58 @@
+"""Lightning's `on_train_batch_end` sees and counts what it would without Spareline."""
+
+import lightning.pytorch as pl
+import pytest
+import torch
+from torch.utils.data import DataLoader
+
+from spareline.integrations import at_commit
+from spareline.integrations.lightning import SparelineStrategy
+from test_trainer_hooks import Model
+from test_trainer_records import stub  # noqa: F401
+
+pytestmark = [pytest.mark.filterwarnings("ignore:::lightning"), pytest.mark.usefixtures("stub")]
+
+
+def fit(folder, model: Model, *callbacks: pl.Callback) -> None:
+    """Two epochs of three steps, each of two micro-batches."""
+    options = {"logger": False, "accelerator": "cpu", "default_root_dir": folder, "max_epochs": 2}
+    options |= {"accumulate_grad_batches": 2, "limit_val_batches": 0, "callbacks": list(callbacks)}
+    pl.Trainer(strategy=SparelineStrategy(), **options).fit(model, DataLoader(range(6)))
+
+
+def test_the_applied_gradient_is_there_in_the_commit_and_after_it(tmp_path):
+    class Importance(pl.Callback):
+        @at_commit
+        def on_train_batch_end(self, trainer, model, *_):
+            model.importance += model.weight.grad or 0
+
+    class Logging(pl.Callback):
+        def on_train_batch_end(self, trainer, model, outputs, batch, index):
+            seen.extend([model.weight.grad] * (index % 2))
+
+    seen, model = [], Model()
+    model.register_buffer("importance", torch.zeros(()))
+    fit(tmp_path, model, Importance(), Logging())
+    assert (model.importance, seen) == (-6, [-1] * 6)
+
+
+def test_a_pass_that_is_thrown_away_is_in_no_count_and_no_list(tmp_path):
+    class Counting(pl.Callback):
+        batches = 0
+
+        def on_train_batch_end(self, *_):
+            self.batches += 1
+
+    class Collecting(Model):
+        def training_step(self, *_):
+            self.outputs.append((loss := super().training_step()).detach())
+            return loss
+
+        def on_train_epoch_end(self):
+            lengths.append(len(self.outputs))
+            self.outputs.clear()
+
+    lengths, model = [], Collecting()
+    model.outputs = []
+    fit(tmp_path, model, counting := Counting())
+    assert (counting.batches, lengths) == (12, [6, 6])
