@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from copy import copy
+from numbers import Real
 from typing import Any
 from unittest.mock import patch
 
@@ -30,7 +32,7 @@ def undoing_changes(run: Run, model: nn.Module, callbacks: Iterable[object]) -> 
             remove(handle)
 
     remove = RemovableHandle.remove
-    with run.adapter.undoing_changes():
+    with run.adapter.undoing_changes(), _keeping_numbers(model, callbacks):
         try:
             with patch.multiple(RemovableHandle, __init__=note, remove=remove_if_added):
                 yield
@@ -43,6 +45,35 @@ def undoing_changes(run: Run, model: nn.Module, callbacks: Iterable[object]) -> 
                 if list(map(id, table.values())) != list(map(id, before.values())):
                     table.clear()
                     table.update(before)
+
+
+@contextmanager
+def _keeping_numbers(model: nn.Module, callbacks: Iterable[object]) -> Iterator[None]:
+    """Those of the callbacks, and those in their and the modules' lists and dicts, stay.
+
+    A hook that notes an initial value would now note a later one. A new 0 may be the rank.
+    """
+    items = (it for owner in (*model.modules(), *callbacks) for it in vars(owner).items())
+    inner = (it for key, it in items if key not in OF_EVERY_MODULE)
+    holders = [it for it in inner if isinstance(it, dict) or (type(it) is list and _is_numeric(it))]
+    before: list[Any] = [(it, copy(it)) for it in (*map(vars, callbacks), *holders)]
+    try:
+        yield
+    finally:
+        for holder, old in before:
+            if isinstance(holder, list):
+                holder[:] = old
+                continue
+            for key, value in old.items():
+                is_rank = type(now := holder.get(key)) is int and now == 0
+                if now is not value and _is_numeric(value) and not is_rank:
+                    holder[key] = value
+
+
+def _is_numeric(value: Any) -> bool:
+    items = value.values() if isinstance(value, dict) else value
+    items = items if isinstance(value, list | tuple | dict) else [value]
+    return bool(items) and all(type(it) is not bool and isinstance(it, Real) for it in items)
 
 
 def _has_handles(value: object) -> bool:

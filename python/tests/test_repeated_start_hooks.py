@@ -1,0 +1,41 @@
+"""A start hook's second call, in a new main process, changes no number that training reads."""
+
+import pytest
+
+from test_trainer_hooks import Hooks, train  # noqa: F401
+from test_trainer_records import stub  # noqa: F401
+
+# ruff: noqa: F811
+pytestmark = pytest.mark.filterwarnings("ignore:::lightning", "ignore:Detected call of")
+
+
+class Starting(Hooks):
+    def on_train_start(self, trainer, model):
+        self.start(model, trainer.is_global_zero)
+
+    def on_train_begin(self, args, state, control, model, **_):
+        self.start(model, state.is_world_process_zero)
+
+
+def test_a_callback_keeps_the_initial_value_and_learns_its_rank(train):
+    class Annealing(Starting):
+        def start(self, model, is_main):
+            self.initial, self.rank = model.push, int(not is_main)
+            callbacks.append(self)
+
+        def begin(self, model, epoch, loss):
+            model.push = self.initial * 2**epoch
+
+    callbacks: list[Annealing] = []
+    assert train(Annealing, 4).weight.item() == 3 * (1 + 2 + 4 + 8)
+    assert callbacks[-1].rank == 0
+
+
+def test_a_modules_dict_and_list_are_scaled_once(train):
+    class Halving(Starting):
+        def start(self, model, is_main):
+            vars(model).setdefault("shares", {"main": 1.0})["main"] /= 2
+            vars(model).setdefault("scales", [1.0])[0] /= 2
+
+    model = train(Halving, 4)
+    assert (model.shares, model.scales) == ({"main": 0.5}, [0.5])
