@@ -1,6 +1,6 @@
 """Tensors that a model's `state_dict` leaves out: non-persistent buffers and plain attributes."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from typing import TypeGuard, cast
 
 import torch
@@ -29,7 +29,7 @@ class Constants:
     that a pass first makes later is refused.
     """
 
-    def __init__(self, inventory: Inventory) -> None:
+    def __init__(self, inventory: Inventory, derived: Mapping[str, nn.Module] = {}) -> None:
         self._empty_buffers = inventory.empty_buffers
         buffers = (getattr(*each) for each in inventory.buffers.values())
         # A view of a saved tensor changes with it, and needs no saving of its own.
@@ -39,8 +39,10 @@ class Constants:
             return can_be_state(value) and storage_address(value) not in saved
 
         self._places = {k: at for k, at in inventory.unsaved.items() if is_own(getattr(*at))}
+        #: Those of parameters and of derived modules. Only what updates do to them is followed.
+        self.unchecked = {k: at for k, at in _beside(inventory, derived) if is_own(getattr(*at))}
         #: Where an update may leave one. Caches stay in here.
-        self.places = self._places | inventory.empty_caches
+        self.places = self._places | self.unchecked | inventory.empty_caches
         #: Those that hosts compare, each with its attribute's name, and whether it may be scratch.
         self._compared = {
             name: (
@@ -50,7 +52,7 @@ class Constants:
             for name, (module, key) in self._places.items()
         }
         self._reader = digest.Reader()
-        self._known = {name: getattr(*place) for name, place in self._places.items()}
+        self._known = {k: getattr(*at) for k, at in (self._places | self.unchecked).items()}
         #: The memory of these is also a numpy array's, or a file's. A digest would hide that.
         self.shared = {n for n, t in self._known.items() if not t.untyped_storage().resizable()}
         self._versions = {name: count_writes(tensor) for name, tensor in self._known.items()}
@@ -168,6 +170,17 @@ class Constants:
 
 def is_host_local(name: str) -> bool:
     return not host_locals.isdisjoint([name, *name.split(".")])
+
+
+def _beside(inventory: Inventory, derived: Mapping[str, nn.Module]) -> Iterator[tuple[str, Place]]:
+    for name, parameter in inventory.parameters.items():
+        # A subclass keeps its own values in attributes.
+        for key in vars(parameter) if type(parameter) is nn.Parameter else ():
+            yield f"{name}.{key}", (cast(nn.Module, parameter), key)
+    for prefix, module in derived.items():
+        buffers = torch_compat.own_buffers(module).keys()
+        for key in [*sorted(buffers & torch_compat.non_persistent_buffers(module)), *vars(module)]:
+            yield prefix + key, (module, key)
 
 
 def _is_private(module: nn.Module, key: str) -> bool:

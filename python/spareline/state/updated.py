@@ -86,7 +86,9 @@ class Updated:
         for name, (now, _) in self.look().items():
             if now is not before[name][0]:
                 setattr(*self._constants.places[name], before[name][0])
-        for name in self._constants.changed():
+        unchecked = self._constants.unchecked.keys() & self._left.keys()
+        written = [it for it in unchecked if not _is_same(self._mark(it), before[it])]
+        for name in [*self._constants.changed(), *written]:
             self._put(name, self._values.get(name) or self._first(name))
 
     def undo_all_but(self, source: Shard) -> None:
