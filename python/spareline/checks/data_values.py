@@ -11,17 +11,19 @@ from typing import Any
 
 import numpy as np
 from torch import Tensor, nn
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, Dataset
 
 from spareline import heuristics
 from spareline.checks.variables import MISSING, SCALARS, Mark, is_same
 from spareline.heuristics import unless_unreadable
 from spareline.script import is_scripts_own
 from spareline.state.attributes import SET_BY_SAVING
+from spareline.torch_compat import count_writes
 
 _DEPTH = 6
 _ITEMS_MAX = 32
 _PLACES_MAX = 512
+_TABLES = (Tensor, np.ndarray, dict)
 _LOADING = ("__getitem__", "__getitems__", "__iter__", "__next__", "__len__", "__call__", "forward")
 # What `set_epoch`, `set_format` and `set_transform` change in a Hugging Face dataset.
 _PRIVATE_SETTINGS = ("_epoch", "_format_type", "_format_kwargs", "_format_columns")
@@ -48,8 +50,14 @@ class DataWatch:
         """Since the last call."""
         before, self._seen = self._seen, read_all(self._places)
         news = differences(before, self._seen).items()
-        name = next(filter(None, (changed_name(k, before.get(k), it) for k, it in news)), None)
-        if name is None:
+        # An evaluation may open a file where there was `None`, but a table is data.
+        names = (
+            _unless_local(k)
+            if isinstance(it, _TABLES) and before.get(k, MISSING) is None
+            else changed_name(k, before.get(k), it)
+            for k, it in news
+        )
+        if (name := next(filter(None, names), None)) is None:
             return False
         if not self._has_warned:
             _log.warning(
@@ -80,7 +88,8 @@ class DataSearch:
                         # A property may make a new object each time.
                         if is_same(first := read(), read()):
                             self.places[inner] = read
-                        self._left.append((inner, first, depth - 1))
+                        left = _DEPTH if isinstance(first, Dataset) else depth - 1
+                        self._left.append((inner, first, left))
 
     def _inside(self, value: Any) -> Iterator[tuple[str, Read]]:
         if isinstance(value, type | ModuleType | logging.Logger):
@@ -177,7 +186,8 @@ def _first_items(items: list[Any] | tuple[Any, ...]) -> Mark:
 def _first_elements(array: Any) -> str | None:
     if isinstance(array, Tensor):
         is_plain = type(array) is Tensor and array.is_cpu and not array.is_sparse
-        return repr(array.view(-1)[:_ITEMS_MAX].tolist()) if is_plain else None
+        writes = array.numel() > _ITEMS_MAX and not array.is_inference() and count_writes(array)
+        return repr([array.view(-1)[:_ITEMS_MAX].tolist(), writes]) if is_plain else None
     return repr(array.flat[:_ITEMS_MAX].tolist())
 
 

@@ -7,7 +7,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Any
 
-from torch import Tensor
+from torch import Tensor, nn
 from torch.utils.data import DataLoader, IterableDataset
 
 from spareline import job, launcher, world
@@ -45,6 +45,13 @@ _WARMUP_BATCH = BatchId(0, 0, 0, groups=1, ranks=1, run_seed=0, has_distinct_see
 _CONTROL_DISTANCES = 9
 
 _log = logging.getLogger(__name__)
+
+
+def _updated_objects(trainer: Trainer) -> list[object]:
+    models = trainer.setup.model, *trainer.state.masters.derived
+    # Megatron's wrapper has a list as its `buffers`.
+    parts = ((*it.modules(), *it.parameters(), *nn.Module.buffers(it)) for it in models)
+    return [*trainer.state.extras.objects(), *(it for each in parts for it in each)]
 
 
 class Feed:
@@ -91,9 +98,7 @@ class Feed:
     def open(self, data: Data, steps: int | None, epochs: int | None) -> None:
         """Also finds the run's last step. A stream finds the end of its epochs by reading."""
         trainer, data = self._trainer, without_batch_sampler(data)
-        source = open_source(
-            data, trainer.state.resume_points, epochs, trainer.state.extras.objects()
-        )
+        source = open_source(data, trainer.state.resume_points, epochs, _updated_objects(trainer))
         self.source, trainer.seed.source, self._is_open = source, source, True
         if isinstance(source, StreamSource):
             self.stream = source

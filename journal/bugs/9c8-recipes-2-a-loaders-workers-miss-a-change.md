@@ -1,0 +1,13 @@
+# A loader's workers miss a change by `on_step`
+
+Ids: 9c8-recipes-2. Found by the independent test of the clients and connectors.
+
+**How it showed.** They kept old labels for good after `None` became a tensor, after a write beyond a tensor's first 32 elements, and after a change deep inside a `Subset`.
+
+**Cause.** The watch left out all three.
+
+**Fix.** It counts a table in place of `None`, and the writes to a long tensor. Each inner dataset gets the whole depth.
+
+**Test.** `test_the_workers_start_anew_after_a_change`.
+
+**Cost, and what stays.** The trainers now refuse the last two kinds of change, as they do others. A write beyond the first 32 items of a list or a NumPy array is still missed.

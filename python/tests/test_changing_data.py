@@ -1,0 +1,82 @@
+"""A loader follows what updates do to its data, as in plain PyTorch, or the script is refused."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+from torch.utils.data import ConcatDataset, DataLoader, Dataset, IterableDataset, Subset
+
+from spareline import BadInputError, Run
+from spareline.checks.data_values import DataWatch
+from test_repeated_work import climber, run_of, stub  # noqa: F401
+
+pytestmark = pytest.mark.usefixtures("stub")
+
+
+class Labels(Dataset):
+    def __init__(self) -> None:
+        self.labels, self.soft = torch.ones(100), None
+        self.transform = SimpleNamespace(transforms=[SimpleNamespace(size=1)])
+
+    def __len__(self) -> int:
+        return len(self.labels)
+
+    def __getitem__(self, index: int) -> torch.Tensor:
+        return self.labels[index]
+
+
+def trained_on(model: torch.nn.Module, run: Run, loader: DataLoader) -> list[float]:
+    seen = []
+    for batch in run.batches(loader, steps=5):
+        (-model(torch.ones(1))).sum().backward()
+        seen += batch.flatten().tolist()[:1] if run.step() else []
+    return seen
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda it: setattr(it, "soft", torch.ones(100)),
+        lambda it: setattr(it.transform.transforms[0], "size", 2),
+        lambda it: it.labels[50:].zero_(),
+    ],
+    ids=["from None", "deep", "tail"],
+)
+def test_the_workers_start_anew_after_a_change(change):
+    watch = DataWatch(DataLoader(Subset(ConcatDataset([data := Labels()]), [0]), num_workers=1))
+    assert not watch.has_changed()
+    change(data)
+    assert watch.has_changed() and not watch.has_changed()
+
+
+def test_a_dataset_that_grows_is_refused():
+    def on_step(commit) -> None:
+        curriculum["samples"] += commit.step == 2
+
+    class Growing(Labels):
+        def __len__(self) -> int:
+            return curriculum["samples"]
+
+    model, curriculum = climber(), {"samples": 4}
+    run = run_of(model, state={"it": curriculum}, on_step=on_step)
+    with pytest.raises(BadInputError, match="from 4 to 5"):
+        trained_on(model, run, DataLoader(Growing()))
+
+
+def test_a_loaders_worker_is_refused_the_current_step():
+    run = run_of(model := climber())
+    loader = DataLoader(range(8), num_workers=1, collate_fn=lambda _: torch.ones(run.current_step))
+    with pytest.raises(BadInputError, match="current_step"):
+        trained_on(model, run, loader)
+
+
+def test_a_stream_that_holds_the_model_reads_the_present_weights():
+    class Labelled(IterableDataset):
+        def __init__(self, model: torch.nn.Linear) -> None:
+            self.model = model
+
+        def __iter__(self):
+            return (torch.tensor([self.model.weight[0].item(), it]) for it in range(100))
+
+    run = run_of(model := climber())
+    assert trained_on(model, run, DataLoader(Labelled(model))) == [0, 1, 2, 3, 4]
