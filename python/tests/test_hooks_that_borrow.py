@@ -44,6 +44,23 @@ def test_a_repeat_can_swap_the_weights_with_their_average(stub, swap, asks_first
     assert saved == [1, 1, 3, 2, 6, 3, 10, 4, 15, 5, 21, 6]
 
 
+@pytest.mark.parametrize("swap", [by_copies, by_assignment])
+def test_a_repeat_can_swap_the_weights_with_an_optimizers_average(stub, swap):
+    def add_up(*_) -> None:
+        optimizer.state[weight].setdefault("sum", torch.zeros(2, 1)).add_(weight.detach())
+
+    def on_step(_) -> None:
+        swap(weight, optimizer.state[weight]["sum"])
+        if run.is_main:
+            saved.append(weight[0].item())
+        swap(weight, optimizer.state[weight]["sum"])
+
+    stub.not_main_in, saved, weight = {3}, [], (model := climber()).weight
+    (optimizer := torch.optim.SGD([weight], 1.0)).register_step_post_hook(add_up)
+    climb(model, run := spareline.Run(model, optimizer, on_step=on_step))
+    assert saved == [1, 3, 6, 10, 15, 21]
+
+
 def test_a_repeat_can_merge_into_frozen_weights(stub):
     def on_step(_) -> None:
         if run.is_main:

@@ -121,8 +121,10 @@ class RepeatedHook(TorchFunctionMode):
             self._depth -= 1
         if not self._depth:
             averages = [*state.extras.held_tensors(), *state.frozen.values()]
+            averages += state.trained.values()  # An optimizer may hold one.
+            weights = [it for name, it in state.trained.items() if name in state.parameters]
             buffers = [getattr(*place) for place in state.buffers.places.values()]
-            self._held = _addresses(averages) - _addresses([*state.trained.values(), *buffers])
+            self._held = _addresses(averages) - _addresses([*weights, *buffers])
 
     @contextmanager
     def _with_final_numbers(self) -> Iterator[None]:
