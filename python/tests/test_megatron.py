@@ -321,6 +321,22 @@ def test_the_passes_of_a_step_add_up_but_not_those_of_an_earlier_try(built, alon
     run._trainer.clear()
 
 
+@pytest.mark.parametrize("built", [["--zero"]], indirect=True)
+def test_a_share_of_any_length_gathers_the_weights_once(built, alone, monkeypatch):
+    def validate(batches: int, _: int) -> dict:
+        for tokens in [recipe.microbatches(0, 0)] * batches:
+            run.forward_backward(forward_only=True, **recipe.schedule_arguments(tokens, chunks))
+        return {}
+
+    (chunks, optimizer, _), planned, gathered = built, [], []
+    monkeypatch.setattr("spareline.Run.evaluate", lambda _, it, *a, **k: planned.append(it))
+    monkeypatch.setattr(chunks[0], "start_param_sync", lambda **_: gathered.append(length))
+    (run := MegatronRun(chunks, optimizer)).evaluate(validate, every=1)
+    for length in range(3):
+        planned[0](length, 3)
+    assert gathered == [0, 1, 2]
+
+
 @pytest.mark.parametrize("built", [["--experts=4"]], indirect=True)
 def test_a_router_in_eval_mode_keeps_its_bias(built, alone):
     chunks, optimizer, _ = built

@@ -3,6 +3,7 @@
 import traceback
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from functools import wraps
 from typing import Any, NoReturn
 
 import torch
@@ -14,12 +15,14 @@ from torch import Tensor, nn
 from spareline import Commit, Run, Stream
 from spareline.errors import refusal
 from spareline.heuristics import Check
+from spareline.integrations.hooks import replaced
 from spareline.integrations.megatron.buckets import EarlyBuckets
 from spareline.integrations.megatron.config import check_balanced, check_model, checked_optimizers
 from spareline.integrations.megatron.experts import ExpertBiases, reset_shared_experts
 from spareline.integrations.megatron.weights import Weights
 from spareline.parallel import replica_group
 from spareline.state.schedules import Seekable
+from spareline.training.shared_evaluation import EvaluateShare
 
 # Megatron adds a few thousand to a seed, for each of its generators.
 _SEEDS = 2**62
@@ -201,6 +204,17 @@ class MegatronRun(Run):
     def gather_weights(self) -> None:
         """Call it on all ranks before you read the model other than by `forward_backward`."""
         self._weights.gather(may_overlap=False)
+
+    def evaluate(self, function: EvaluateShare, every: int, *, parts: int | None = None) -> None:
+        """See `Run.evaluate`. Shares may differ in length, so each gathers the weights once."""
+
+        @wraps(function)
+        def with_weights(index: int, count: int) -> Any:
+            self.gather_weights()
+            with replaced(self._weights, "gather", lambda **_: None):
+                return function(index, count)
+
+        super().evaluate(with_weights, every, parts=parts)
 
     def train(self, step_fn: Callable[[Any], object], source: Any, **length: int | None) -> None:
         """See `Run.train`. Megatron's model has the final weights afterwards."""
