@@ -4,6 +4,9 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any
 
+from torch import Tensor
+
+from spareline.training.applied_gradient import applied_to
 from spareline.training.loop import Loop
 from spareline.training.shared_evaluation import EvaluateShare
 
@@ -93,6 +96,10 @@ class Adapter:
                 the main group has finished what follows that step, as at the end of an epoch.
         """
         self._loop.follow_up.waits_after, self._loop.follow_up.covers_last_step = waits_after, False
+
+    def applied_gradient(self, parameter: Tensor) -> Any:
+        """In `on_step`, a copy of the gradient that the update has used, or `None`."""
+        return applied_to(parameter)
 
     def clears_gradients(self) -> None:
         """Says that the trainer's hooks expect no gradient once the optimizer has stepped."""

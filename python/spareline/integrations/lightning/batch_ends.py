@@ -9,9 +9,9 @@ from lightning.pytorch import LightningModule
 from lightning.pytorch.trainer import call as hook_calls
 from torch import Tensor
 
+from spareline import Run
 from spareline.integrations.hooks import names_in, replaced, scripts_hooks
 from spareline.integrations.step_ends import noting_changes
-from spareline.training.applied_gradient import applied_to
 
 _READING_GRADIENTS = {"grad", "grad_norm", "clip_grad_norm_"}
 
@@ -25,10 +25,12 @@ class KeptGradients:
         self._are_read = any(not _READING_GRADIENTS.isdisjoint(it) for it in names)
         self._kept: list[tuple[Tensor, Tensor | None]] = []
 
-    def keep(self) -> None:
+    def keep(self, run: Run) -> None:
         """Call it in the commit."""
         if self._are_read:
-            self._kept = [(it, applied_to(it)) for it in self._module.parameters()]
+            self._kept = [
+                (it, run.adapter.applied_gradient(it)) for it in self._module.parameters()
+            ]
 
     @contextmanager
     def shown(self) -> Iterator[None]:

@@ -688,7 +688,7 @@ class Loop:
     def _commit(self, commit: Commit) -> None:
         with self._inputs.unchanged():
             self._advance(commit)
-        self._gradients.keep()
+        self._gradients.keep(self.run)
 
     def _advance(self, commit: Commit) -> None:
         step = self._progress["step"] = commit.step

@@ -22,7 +22,6 @@ from spareline.integrations.megatron.experts import ExpertBiases, reset_shared_e
 from spareline.integrations.megatron.weights import Weights
 from spareline.parallel import replica_group
 from spareline.state.schedules import Seekable
-from spareline.training.shared_evaluation import EvaluateShare
 
 # Megatron adds a few thousand to a seed, for each of its generators.
 _SEEDS = 2**62
@@ -205,7 +204,9 @@ class MegatronRun(Run):
         """Call it on all ranks before you read the model other than by `forward_backward`."""
         self._weights.gather(may_overlap=False)
 
-    def evaluate(self, function: EvaluateShare, every: int, *, parts: int | None = None) -> None:
+    def evaluate(
+        self, function: Callable[[int, int], Any], every: int, *, parts: int | None = None
+    ) -> None:
         """See `Run.evaluate`. Shares may differ in length, so each gathers the weights once."""
 
         @wraps(function)
