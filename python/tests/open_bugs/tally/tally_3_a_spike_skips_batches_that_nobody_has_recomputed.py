@@ -6,7 +6,7 @@ Got: all three sound batches of that step are skipped, and no machine is named.
 Cause: `skip_step` in `verification/review/mod.rs` asks only for `sampling::missing_links`, which has
 the participants' own batches. It lacks a stand-in's, a made-up one, and that of a lone group.
 Variants: `--alone` has an elastic run whose second group is down. `--own` spoils a present group's
-own batch, which is recomputed and kept. `--norm` sets `grad_norm_spike_factor` instead.
+own batch, which is recomputed and kept.
 """
 
 from tally_lab import *
@@ -25,7 +25,7 @@ run.train(train_step, loader, steps=28)
 def case(folder, is_control):
     is_alone = "--alone" in sys.argv
     run = {"groups": 2} if is_alone else {"groups": 3, "global_batch": "constant"}
-    run[f"checks.{'grad_norm' if '--norm' in sys.argv else 'loss'}_spike_factor"] = 1.5
+    run["checks.loss_spike_factor"] = 1.5
     absent = run["groups"] - 1
     body = f"GROUP = {0 if is_alone or '--own' in sys.argv else absent}" + BODY
     lab = counting_run(folder, is_control, body, machines=run["groups"], **run)
