@@ -293,7 +293,7 @@ class Done:
         digest: int
         def __init__(
             self,
-            summary: tuple[float, float, int, int, bool, bool],
+            summary: tuple[float, float, int, int, tuple[float, float] | None, bool, bool],
             digest: int,
             loss: float | None,
             stop_asked_in: int | None,

@@ -636,6 +636,9 @@ def test_a_timer_in_stats_is_reported_but_widens_no_tolerance(clock, monkeypatch
     def note_claim(host, done):
         if isinstance(done, Done.Computed):
             claims.append(done.summary[-3:])
+            # Machines are compared by their loss and buffers only if the warm-up has repeated all.
+            assert clock or done.summary[4][0] == pytest.approx(done.loss or 0)
+            assert clock is not time.perf_counter or done.summary[4] is None
         answer(host, done)
 
     def step_with_stats(run, loss=None):

@@ -130,6 +130,19 @@ def test_damage_shows_in_the_digest_and_a_nan_in_the_gradient(tmp_path, device):
     assert sound.digest != damaged.digest
 
 
+@pytest.mark.parametrize(
+    ("before", "after", "is_finite"),
+    [(1, math.nan, False), (math.nan, math.nan, True), (1, math.inf, True)],
+)
+def test_a_new_nan_in_a_buffer_spoils_the_pass(tmp_path, device, before, after, is_finite):
+    host = Host(tmp_path, device)
+    norm = host.model.first[1]
+    norm.running_var[3] = before
+    host.state.buffers.commit_live()
+    norm.register_forward_hook(lambda *_: norm.running_var.data.__setitem__(3, after))
+    assert math.isfinite(host.compute(1).summary[0]) == is_finite
+
+
 def test_a_flip_in_any_tensor_shows_in_the_next_vote_and_in_a_copy(tmp_path, device):
     host = Host(tmp_path, device)
     sound = host.apply(1, host.compute(1))

@@ -103,6 +103,10 @@ pub struct Summary {
     /// The same for all else that the pass hands in: the loss, the statistics, the modes and the buffers.
     #[serde(default)]
     pub extras_hash: u64,
+    /// The loss and the norm of the buffers, by which machines are compared too. Only a single rank has
+    /// them, and only if its trainer has seen them repeat.
+    #[serde(default)]
+    pub extras: Option<[f32; 2]>,
     /// False if the trainer knows that its kernels give the same result whenever a pass is repeated.
     #[serde(default)]
     pub may_be_noisy: bool,
@@ -132,6 +136,7 @@ impl std::iter::Sum for Summary {
             sum: all.sum + piece.sum,
             hash: all.hash.wrapping_add(piece.hash),
             extras_hash: all.extras_hash.wrapping_add(piece.extras_hash),
+            extras: None,
             may_be_noisy: all.may_be_noisy || piece.may_be_noisy,
             extras_may_differ: all.extras_may_differ || piece.extras_may_differ,
             samples: all.samples.saturating_add(piece.samples),

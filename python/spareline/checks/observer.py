@@ -131,6 +131,11 @@ class Observer:
         """Whether a repeated warm-up pass has given another loss, other statistics or buffers."""
         return self._probes.extras_may_differ
 
+    @property
+    def have_extras_repeated(self) -> bool:
+        """Whether the warm-up has shown that the loss and the buffers follow from the batch."""
+        return self._probes.have_extras_repeated
+
     def before_answer(self, done: Done, step: int) -> None:
         """The host would blame the machine for any digest but that of the latest commit."""
         if isinstance(done, Done.Computed | Done.Digest) and self._known.digest is not None:

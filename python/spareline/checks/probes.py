@@ -55,7 +55,7 @@ class Probes:
         #: The numbers that the latest warm-up pass has given to `run.step`.
         self.metrics = self.first
         #: Whether those numbers or the buffers have differed in a repeated pass, as a timer does.
-        self.extras_may_differ = False
+        self.extras_may_differ = self.have_extras_repeated = False
         #: That sample once master weights have their `grad` too, and this rank's `divide_by` or 0.
         #: They are noted only in the passes that test a balanced run.
         self.handed_in = self.first, 0.0
@@ -124,6 +124,7 @@ class Probes:
         # The first pass may have found further buffers, which come last.
         are_buffers_alike = buffers.equal(self.buffer_changes[: len(buffers)])
         self.extras_may_differ = not (are_buffers_alike and metrics.equal(self.metrics))
+        self.have_extras_repeated = not self.extras_may_differ and Check.REPEATABLE_DATA.is_on
         return sample
 
     def _find_hidden_state(self) -> Passes[float]:

@@ -18,3 +18,4 @@ class PassResult(NamedTuple):
     flags: Tensor | int = 0
     #: The batch's `divide_by`, which is its weight in the step's loss.
     divisor: float = 1
+    buffers_norm: float = 0

@@ -1,7 +1,9 @@
 """Buffers, such as a batch norm's statistics, which a forward pass changes before any commit."""
 
+import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from itertools import compress
 from typing import NamedTuple
 
 import torch
@@ -80,6 +82,23 @@ class Buffers:
             torch_compat.foreach_copy_(
                 carried.split(self._sizes()), [as_bytes(now) for now in live]
             )
+
+    def norms(self, device: torch.device) -> Tensor:
+        """That of each live buffer of floats, in float64. It does not wait for a GPU."""
+        floats = [_as_floats(now) for now in self._live() if _has_floats(now)]
+        if not floats:
+            return torch.zeros(0, dtype=torch.float64, device=device)
+        norms = torch_compat.foreach_norm(floats, 2)
+        return torch.stack([it.to(device, non_blocking=it.is_cpu) for it in norms]).double()
+
+    def spoilt(self, norms: Sequence[float]) -> list[str]:
+        """The buffers that have a NaN by these `norms`, and had none before the pass.
+
+        An infinity does not count, because masks and observers' bounds are meant to have those.
+        """
+        names = (name for name, value in self.committed.items() if _has_floats(local(value)))
+        with_nan = compress(names, map(math.isnan, norms)) if math.isnan(sum(norms)) else ()
+        return [it for it in with_nan if not _as_floats(local(self.committed[it])).isnan().any()]
 
     def has_news(self) -> bool:
         """Whether this pass has assigned to a buffer that the warm-up pass left alone."""
@@ -191,3 +210,11 @@ class Buffers:
 def _elements(tensor: Tensor) -> tuple[object, ...]:
     """The same for a tensor and for what a `state_dict` has of it."""
     return local(tensor).data_ptr(), tensor.shape, tensor.stride(), tensor.dtype, tensor.device
+
+
+def _has_floats(tensor: Tensor) -> bool:
+    return (tensor.is_floating_point() or tensor.is_complex()) and tensor.numel() > 0
+
+
+def _as_floats(tensor: Tensor) -> Tensor:
+    return (tensor.detach().abs() if tensor.is_complex() else tensor.detach()).float()

@@ -326,7 +326,8 @@ class Loop:
             return True
         # No warm-up shows that a statistic repeats. It may be a coarse clock.
         extras_may_differ = checks.extras_may_differ or self.trainer.floats.metrics.has_stats
-        summary = *result.summary, extras_may_differ, checks.may_be_noisy
+        extras = (result.loss or 0.0, result.buffers_norm) if checks.have_extras_repeated else None
+        summary = *result.summary, extras, extras_may_differ, checks.may_be_noisy
         done = Done.Computed(
             summary, result.digest, result.loss, feed.ended_in, feed.samples, result.divisor
         )

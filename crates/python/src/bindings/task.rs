@@ -133,9 +133,9 @@ pub enum Done {
     Rendezvous {},
     #[pyo3(constructor = (summary, digest, loss, stop_asked_in, samples = 0, divisor = 1.0))]
     Computed {
-        /// The squared norm, the sum and the hash of the gradient, `extras_hash`, `extras_may_differ`
-        /// and `may_be_noisy`.
-        summary: (f64, f64, u64, u64, bool, bool),
+        /// The squared norm, the sum and the hash of the gradient, `extras_hash`, `extras`,
+        /// `extras_may_differ` and `may_be_noisy`.
+        summary: (f64, f64, u64, u64, Option<[f32; 2]>, bool, bool),
         digest: u64,
         loss: Option<f32>,
         stop_asked_in: Option<u64>,
@@ -414,8 +414,15 @@ impl From<Done> for host::Done {
             Done::Digest { digest } => Self::Digest(Digest(digest)),
             Done::Rendezvous {} => Self::Rendezvous { after: Duration::ZERO },
             Done::Computed { summary, digest, loss, stop_asked_in, samples, divisor } => {
-                let (norm_squared, sum, hash, extras_hash, extras_may_differ, may_be_noisy) =
-                    summary;
+                let (
+                    norm_squared,
+                    sum,
+                    hash,
+                    extras_hash,
+                    extras,
+                    extras_may_differ,
+                    may_be_noisy,
+                ) = summary;
                 let stop_asked_in = stop_asked_in.map(protocol::Step);
                 Self::Computed {
                     gradient: bytes::Bytes::new(),
@@ -424,6 +431,7 @@ impl From<Done> for host::Done {
                         sum,
                         hash,
                         extras_hash,
+                        extras,
                         extras_may_differ,
                         may_be_noisy,
                         samples,

@@ -16,6 +16,8 @@ pub const MARGIN: f64 = 10.0;
 const RANK_SLACK: f64 = 3.0;
 /// The same for the signed sum, which shows the noise that a norm hides.
 const SUM_SLACK: f64 = 4.0;
+/// A loss whose terms cancel out is all rounding. So it counts as this large at least, as do buffers.
+const EXTRAS_SIZE_MIN: f32 = 1.0;
 
 /// What one group made of one batch.
 #[derive(Clone, Debug)]
@@ -44,6 +46,21 @@ impl GroupResult {
 
     /// For each rank, its part in the difference from `right`.
     pub fn errors<'a>(&'a self, right: &'a Self) -> impl Iterator<Item = f64> + Clone + 'a {
+        // All ranks share the loss, so the gradient says better which of them is wrong.
+        let is_in_gradient = self.gradient_error(right) * MARGIN >= self.error(right);
+        let both = self.gradient_errors(right).zip(self.extras_errors(right));
+        both.map(move |(gradient, extras)| if is_in_gradient { gradient } else { extras })
+    }
+
+    /// For each rank, how far its loss or its buffers are off.
+    fn extras_errors<'a>(&'a self, right: &'a Self) -> impl Iterator<Item = f64> + Clone + 'a {
+        let extras = |it: &PassOutcome| it.summary().and_then(|it| it.extras).into_iter().flatten();
+        let error = |(a, b): (f32, f32)| share((a - b).into(), b.abs().max(EXTRAS_SIZE_MIN).into());
+        let ranks = self.ranks.iter().zip(&right.ranks);
+        ranks.map(move |(own, right)| extras(own).zip(extras(right)).map(error).fold(0.0, f64::max))
+    }
+
+    fn gradient_errors<'a>(&'a self, right: &'a Self) -> impl Iterator<Item = f64> + Clone + 'a {
         assert!(!self.ranks.is_empty() && !right.ranks.is_empty(), "only ranks are compared");
         let whole = (!self.is_exact_like(right)).then(|| {
             let sizes = right.ranks.iter().filter_map(|it| it.summary()).map(Size::of);
@@ -59,15 +76,20 @@ impl GroupResult {
         })
     }
 
+    /// How far this result is from `right`, in the gradient, the loss or the buffers.
+    pub fn error(&self, right: &Self) -> f64 {
+        self.extras_errors(right).fold(self.gradient_error(right), f64::max)
+    }
+
     /// How far this gradient is from `right`, as a share of the latter's size.
     ///
     /// With exact kernels that is the error of the worst rank, by its own size. With others the ranks
     /// count together, because the noise of one that holds a seldom chosen expert has no bound.
-    pub fn error(&self, right: &Self) -> f64 {
+    fn gradient_error(&self, right: &Self) -> f64 {
         if self.is_exact_like(right) {
-            return self.errors(right).fold(0.0, f64::max);
+            return self.gradient_errors(right).fold(0.0, f64::max);
         }
-        let together = self.errors(right).map(|it| it * it).sum::<f64>().sqrt();
+        let together = self.gradient_errors(right).map(|it| it * it).sum::<f64>().sqrt();
         // One rank of hundreds would be lost in that. A small one is measured by the typical size.
         let typical = right.norm().unwrap_or(0.0) / (right.ranks.len() as f64).sqrt();
         let alone = self.rank_norms().zip(right.rank_norms());
@@ -261,6 +283,7 @@ mod tests {
             sum: value,
             hash: 0,
             extras_hash: 0,
+            extras: None,
             may_be_noisy: false,
             divisor: 0.0,
             extras_may_differ: false,
@@ -298,6 +321,18 @@ mod tests {
             };
             assert_eq!([false, true].map(agree), expected, "{name}");
         }
+    }
+
+    #[test]
+    fn the_loss_and_the_buffers_are_compared_if_both_results_have_them() {
+        let result = |extras| {
+            let rank = Summary { extras, ..of(1.0).summary().unwrap() };
+            GroupResult::new(GroupId(0), vec![of(1.0), rank.into()])
+        };
+        let right = result(Some([1e-9, 30.0]));
+        let all = [None, Some([-1e-8, 30.01]), Some([2.0, 30.0]), Some([1e-9, 60.0])].map(result);
+        assert_eq!(all.each_ref().map(|it| it.error(&right) > 0.01), [false, false, true, true]);
+        assert_eq!(Vec::from_iter(all[3].errors(&right)), [0.0, 1.0]);
     }
 
     #[test]
