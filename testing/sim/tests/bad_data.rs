@@ -997,6 +997,31 @@ fn one_machine_that_trips_a_limit_on_spikes_gets_no_batch_skipped() {
     }
 }
 
+#[test]
+fn a_passing_spike_of_a_lone_group_or_a_stand_in_gets_no_batch_skipped() {
+    for (groups, slot) in [(2, "g0r0"), (3, "g0r0"), (3, "g1r0")] {
+        for delay_ms in [250, 750, 1250, 1750] {
+            let mut shape = Shape::plain(groups, 1);
+            shape.spec.min_groups = groups - 1;
+            shape.spec.checks.grad_norm_spike_factor = Some(2.0);
+            if groups == 3 {
+                shape.spec.global_batch = spareline_protocol::GlobalBatch::Constant;
+            }
+            let mut world = start(shape);
+            let kept =
+                Vec::from_iter((0..groups - 1).map(|it| holder(&world, &format!("g{it}r0"))));
+            for node in world.host_nodes().filter(|it| !kept.contains(it)) {
+                world
+                    .inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+            }
+            commit(&mut world, 5);
+            assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+            world.inflict(Fault::Scale(holder(&world, slot), 2), Duration::from_millis(600));
+            assert_eq!(skips(&commit(&mut world, 4)), []);
+        }
+    }
+}
+
 /// Each new host lacks a value that the script keeps outside the run's state.
 #[test]
 fn two_new_hosts_do_not_outvote_the_only_old_one() {

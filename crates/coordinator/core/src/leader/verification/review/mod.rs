@@ -561,11 +561,15 @@ pub(crate) fn skip_spike(view: View, results: &StepResults) -> Option<Entry> {
 }
 
 /// One faulty machine can push a whole step over a limit, so each batch is first computed by the next
-/// group. A wrong machine is then evicted, and the step goes on with the batches that it has.
+/// group. A wrong machine is then evicted, and the step goes on with the batches that it has. A group
+/// that trains alone repeats its passes, which undoes a passing fault.
 fn skip_step(view: View, reason: SkipReason) -> Entry {
-    let checks = sampling::missing_links(view);
+    let checks = sampling::unchecked_parts(view);
+    let is_alone = view.run_state.participants().len() == 1;
     if !checks.is_empty() && !is_replay(view) {
         return entry(view, Review::Check(checks), &[]);
+    } else if is_alone && view.run_state.reviews().back_offs == 0 && !is_replay(view) {
+        return entry(view, Review::Retry, &[]);
     }
     skip(view, view.run_state.round().groups.iter().map(|group| (group, reason)).collect())
 }

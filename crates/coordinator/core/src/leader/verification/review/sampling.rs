@@ -75,10 +75,22 @@ fn has_compared_the_new(view: View) -> bool {
 }
 
 /// The checks that are yet to be made for each participant to have computed the batch of the next.
-pub fn missing_links(view: View) -> Vec<Check> {
+fn missing_links(view: View) -> Vec<Check> {
     let groups = view.run_state.participants().iter();
     let ring = groups.clone().zip(groups.cycle().skip(1)).map(|(by, of)| Check { of, by });
     ring.filter(|&it| it.of != it.by && checked(view, it).is_none()).collect()
+}
+
+/// The next round of checks, until every part of the step has been computed by a second group. The ring
+/// comes first, and then what each group has computed as a stand-in.
+pub fn unchecked_parts(view: View) -> Vec<Check> {
+    let (links, groups) = (missing_links(view), view.run_state.participants().iter());
+    let ring = groups.clone().zip(groups.cycle().skip(1)).filter(|(by, next)| by != next);
+    let further = ring.filter_map(|(by, next)| {
+        let mut checks = view.run_state.parts_of(next).map(|of| Check { of, by });
+        checks.find(|&it| checked(view, it).is_none())
+    });
+    if links.is_empty() { further.collect() } else { links }
 }
 
 /// The steps until the next sample. `early_by` may stem from a much longer interval than today's.
