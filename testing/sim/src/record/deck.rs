@@ -9,7 +9,7 @@ pub struct Deck {
     initial_groups: u32,
     /// By group, how many of its batches were used or skipped.
     counts: Vec<u64>,
-    /// How many batches the steps so far would have had without faults.
+    /// How many batches the steps so far would have had without faults and resizes.
     pub due: u64,
     deal: Option<Rc<Deal>>,
     /// The positions that no group may use, even if a rollback brings them up again.

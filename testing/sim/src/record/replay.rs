@@ -28,6 +28,7 @@ pub struct Replay {
     /// Whether the update depends on the norm of the whole gradient.
     has_norm: bool,
     global_batch: GlobalBatch,
+    initial_groups: u32,
     /// The changes of plan, with their log entries and their first steps.
     events: Vec<(LogId, Step, PlanEventKind)>,
     /// The log entry, the group and the number of each skipped batch.
@@ -41,6 +42,7 @@ impl Replay {
             deck,
             has_norm: shape.own_exchange,
             global_batch: shape.spec.global_batch,
+            initial_groups: shape.spec.groups,
             ..Self::default()
         };
         replay.note(shape.spec.ranks().map(|rank| Slice::seeded(shape, rank)).collect());
@@ -126,7 +128,7 @@ impl Replay {
         made_up: Option<&[MadeUp]>,
     ) {
         self.change_deck(log_id).begin_step();
-        self.deck.due += u64::from(self.groups());
+        self.deck.due += u64::from(self.initial_groups);
         let all = GroupSet::from_iter((0..self.groups()).map(GroupId));
         let used = match (self.global_batch, made_up) {
             (GlobalBatch::Elastic, None) => groups.clone(),

@@ -24,8 +24,8 @@ pub(super) struct CatchUp {
     /// The groups whose next batches it must have, present or not. `None` if it may go without any.
     pub groups: Option<GroupSet>,
     pub made_up: Vec<MadeUp>,
-    /// How many batches a group had trained on where its stream ended. It holds until the next restore,
-    /// after which the script may have more epochs.
+    /// How many batches a group had trained on or skipped where its stream ended. It holds until the next
+    /// restore, after which the script may have more epochs.
     pub stream_length: Option<u64>,
 }
 

@@ -1,7 +1,8 @@
-//! Lets an elastic run that counts epochs train on the batches that its groups have missed.
+//! Lets a run that counts epochs train on the batches that its groups have missed.
 //!
 //! Epochs have a fixed number of steps, in which a group that has sat out would never reach its last
-//! batches. So some steps have further parts, which [make those up](MadeUp).
+//! batches. So some steps have further parts, which [make those up](MadeUp). With a constant global
+//! batch, only a resize or a skip in a stream leaves any.
 //!
 //! - **The run's last steps** have the batches of absent groups too, and deal the missed ones to all
 //!   groups. They begin as late as two passes in each group allow. Until then a fault costs what it does
@@ -46,15 +47,15 @@ impl RunState {
     /// Whether some group has yet to get as far as this part, for which a stream has no batch. None has
     /// to get further than the shortest shard.
     pub fn is_behind_end_of_stream(&self, part: GroupId) -> bool {
-        let end = self.used_before(part).min(self.catch_up.stream_length.unwrap_or(u64::MAX));
-        let is_behind = |it| self.used_batches_of(it) < end;
+        let end = self.batch_in(part).1.min(self.catch_up.stream_length.unwrap_or(u64::MAX));
+        let is_behind = |it| self.next_batch(it) < end;
         self.catches_up() && self.reads_a_stream() && self.spec.group_ids().any(is_behind)
     }
 
     /// Call this before all passes start over. A batch that is made up early can wait for its turn.
     pub(super) fn note_end_of_stream(&mut self, parts: &GroupSet) {
         let is_due = |&it: &GroupId| self.due_groups().is_some() || self.batch_in(it).0 == it;
-        let lengths = parts.iter().filter(is_due).map(|it| self.used_before(it));
+        let lengths = parts.iter().filter(is_due).map(|it| self.batch_in(it).1);
         self.catch_up.stream_length = lengths.chain(self.catch_up.stream_length).min();
     }
 
@@ -103,9 +104,11 @@ impl RunState {
     }
 
     fn catches_up(&self) -> bool {
-        self.counts_epochs()
-            && self.spec.global_batch == GlobalBatch::Elastic
-            && self.position == self.committed()
+        self.counts_epochs() && self.position == self.committed()
+    }
+
+    fn is_elastic(&self) -> bool {
+        self.spec.global_batch == GlobalBatch::Elastic
     }
 
     fn choose_batches(&self) -> (Option<GroupSet>, Vec<MadeUp>) {
@@ -117,7 +120,7 @@ impl RunState {
         if let Some((left, steps)) = self.last_batches(&missed) {
             let (groups, made_up) = first_share(&left, steps, is_skipped);
             return (Some(groups), made_up);
-        } else if !self.reads_a_stream() || self.reviews.retry > 0 {
+        } else if !self.is_elastic() || !self.reads_a_stream() || self.reviews.retry > 0 {
             return Default::default();
         }
         // If the further batch has cost a group its last step, the one before it must commit alone.
@@ -134,35 +137,42 @@ impl RunState {
         let steps = self.last_step().map(|it| it.0.saturating_sub(self.position.0).max(1));
         let groups = u64::from(self.spec.groups);
         if let Some(length) = self.catch_up.stream_length {
-            let left = |it| length.saturating_sub(self.used_batches_of(it));
+            let left = |it| length.saturating_sub(self.next_batch(it));
             let left = Vec::from_iter(self.spec.group_ids().map(left));
             let total: u64 = left.iter().sum();
             return (total > 0).then(|| (left, (total / groups).clamp(1, steps.unwrap_or(total))));
         }
-        let (steps, passes) = (steps?, 2 * self.participants.len() as u64);
+        // No fault may change the batches of a step whose global batch is constant.
+        let working = if self.is_elastic() { self.participants.len() as u64 } else { groups };
+        let steps = steps.filter(|_| self.is_elastic() || missed.iter().any(|&it| it > 0));
+        let (steps, passes) = (steps?, 2 * working);
         let room = (steps - 1).saturating_mul(passes.saturating_sub(groups).max(1));
         let is_due = steps == 1 || self.was_due() || missed.iter().sum::<u64>() > room;
         is_due.then(|| (missed.iter().map(|it| it + steps).collect(), steps))
     }
 
-    /// For each group, by how many batches it is behind a run without faults. A resize deals out what
-    /// was missing before it, like all other batches.
+    /// For each group, by how many batches it is behind a run without faults and resizes. A resize
+    /// deals out what is missing, like all other batches.
     fn missed_batches(&self) -> Vec<u64> {
         let used = || self.spec.group_ids().map(|it| self.used_batches_of(it));
         if self.last_step().is_none() {
             let most = used().max().unwrap_or(0);
             return used().map(|it| most - it).collect();
         }
-        let (mut steps, mut due, mut before) = (0, 0, vec![0; self.spec.groups as usize]);
-        for (after, groups, reached) in self.plan.resizes.stages(self.position.next()) {
-            let until = self.steps.steps_with_batches(after);
-            (steps, due) = (until, due + (until - steps) * groups);
+        let (mut resized_at, mut before) = (0, vec![0; self.spec.groups as usize]);
+        if let Some((after, reached)) = self.plan.resizes.latest(self.position.next()) {
+            resized_at = self.steps.steps_with_batches(after);
             let used = |(it, reached)| reached - self.steps.skips_until(after, GroupId(it));
             before = (0..).zip(reached).map(used).collect();
         }
-        let (earlier, groups) = (due.saturating_sub(before.iter().sum()), self.spec.groups.into());
-        let steps = self.steps.steps_with_batches(self.position) - steps;
-        let share = |nth: u64| earlier.saturating_sub(nth).div_ceil(groups);
+        let steps = self.steps.steps_with_batches(self.position) - resized_at;
+        let to_come = self.last_step().map_or(0, |it| it.0.saturating_sub(self.position.0));
+        let (at_this_size, groups) = (steps.saturating_add(to_come), u64::from(self.spec.groups));
+        let in_all = resized_at.saturating_add(at_this_size);
+        let without_turn = (in_all.saturating_mul(self.spec.initial_groups().into()))
+            .saturating_sub(at_this_size.saturating_mul(groups))
+            .saturating_sub(before.iter().sum());
+        let share = |nth: u64| without_turn.saturating_sub(nth).div_ceil(groups);
         let due = (0..).zip(before).map(|(nth, before)| before + steps + share(nth));
         due.zip(used()).map(|(due, used)| due.saturating_sub(used)).collect()
     }
@@ -171,10 +181,5 @@ impl RunState {
     pub(super) fn used_batches_of(&self, group: GroupId) -> u64 {
         let made_up = self.steps.made_up_until(self.position, group);
         self.position.0 - self.absences[group.index()] + made_up
-    }
-
-    fn used_before(&self, part: GroupId) -> u64 {
-        let (group, batch) = self.batch_in(part);
-        self.used_batches_of(group) + batch - self.next_batch(group)
     }
 }

@@ -81,7 +81,9 @@ impl RunState {
             (None, GlobalBatch::Elastic) => {
                 self.due_groups().cloned().unwrap_or_else(|| self.contributors())
             }
-            (None, _) => self.spec.group_ids().collect(),
+            (None, _) => {
+                self.due_groups().cloned().unwrap_or_else(|| self.spec.group_ids().collect())
+            }
         }
     }
 
@@ -168,6 +170,7 @@ impl RunState {
         match (self.steps.parts(step), self.spec.global_batch, so_far) {
             (Some(logged), ..) => logged.clone(),
             (None, GlobalBatch::Elastic, _) => self.with_made_up(self.step_batches()),
+            _ if self.due_groups().is_some() => self.with_made_up(self.step_batches()),
             _ if former.paused_in == step || limits_norms => self.step_batches(),
             (None, GlobalBatch::Balanced, None) => present.clone(),
             (None, GlobalBatch::Balanced, Some(deal)) if holds(deal) => deal.groups.clone(),

@@ -30,9 +30,11 @@ impl RunState {
             |&it: &Step| self.steps.rewinds().is_abandoned(it) && !line.is_abandoned(it);
         let mut spent = Vec::new();
         for step in given_back.filter(is_revived) {
-            let reached = self.batches_after(step);
-            let groups = self.steps.groups(step).into_iter().flat_map(|it| it.iter());
-            spent.extend(groups.map(|it| self.place_of(step, it, reached[it.index()] - 1)));
+            let [before, reached] = [Step(step.0 - 1), step].map(|it| self.batches_after(it));
+            for group in self.steps.groups(step).into_iter().flat_map(|it| it.iter()) {
+                let batches = before[group.index()]..reached[group.index()];
+                spent.extend(batches.map(|it| self.place_of(step, group, it)));
+            }
         }
         self.plan.spent_batches.extend(spent);
     }

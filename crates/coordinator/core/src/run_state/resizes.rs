@@ -74,11 +74,9 @@ impl Resizes {
         resizes
     }
 
-    /// For each resize before this step: the step that it follows, the number of groups until then, and
-    /// the batch that each group had reached.
-    pub fn stages(&self, step: Step) -> impl Iterator<Item = (Step, u64, &[u64])> {
-        let resizes = self.before(step).into_iter();
-        resizes.map(|it| (it.after, it.used.len() as u64, &it.first_batches[..]))
+    /// The step that the last resize before this step follows, and the batch that each group had reached.
+    pub fn latest(&self, step: Step) -> Option<(Step, &[u64])> {
+        self.before(step).pop().map(|it| (it.after, &it.first_batches[..]))
     }
 
     /// The step after which the unused batches were last dealt anew.

@@ -2,6 +2,7 @@ mod assigned_slots;
 mod catalog;
 mod commands;
 mod epilogue;
+mod epochs;
 mod faults;
 mod machine_blocks;
 mod phases;
