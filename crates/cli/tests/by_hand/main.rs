@@ -22,4 +22,5 @@ mod plan;
 mod preemption;
 mod recovery;
 mod run_signals;
+mod runbook;
 mod upgrade;

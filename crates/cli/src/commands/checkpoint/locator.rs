@@ -109,8 +109,8 @@ impl Location {
     }
 
     async fn search_run(&self) -> anyhow::Result<Locator> {
-        let spareline_protocol::ConfigFile { run: spec, run_id, .. } = self.cluster.resolve()?;
-        let location = spec.as_ref().and_then(|spec| spec.store.as_deref());
+        let file = self.cluster.resolve()?;
+        let location = file.run.as_ref().and_then(|spec| spec.store.as_deref());
         match (Locator::of_run(&self.cluster).await, location) {
             (Ok((locator, logged)), location) => {
                 Ok(Locator { store_location: location.map(Into::into).or(logged), ..locator })
@@ -118,8 +118,10 @@ impl Location {
             (Err(error), Some(location)) if error.downcast_ref::<Refusal>().is_none() => {
                 eprintln!("the run does not answer: reading only its store, {location}");
                 let mut locator = Locator::of_store(location, self.run.as_deref()).await?;
-                locator.keep_run(spec.as_ref().map(|spec| spec.name.as_str()));
-                locator.keep_run(run_id.as_deref());
+                // The coordinators may have been given another name than the file's.
+                let name = file.run.as_ref().map(|spec| spec.name.as_str());
+                let begun = || self.cluster.addressee(&file).id.filter(|_| self.run.is_none());
+                locator.keep_run(file.run_id.clone().or_else(begun).as_deref().or(name));
                 Ok(locator)
             }
             (Err(error), _) => Err(error),

@@ -1,0 +1,42 @@
+//! What the commands answer after the runbook's procedures.
+
+use std::fs;
+
+use spareline_coordinator::status::State;
+
+use crate::{
+    cluster::{COORDINATORS, Cluster},
+    command::eventually,
+};
+
+const HOSTS: [&str; 3] = ["h0", "h1", "h2"];
+
+/// A run with a store and no hosts, which saves only when it is told to.
+fn begun(flags: &str) -> Cluster {
+    let mut cluster = Cluster::new();
+    let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    let config = config.replace("every_steps = 20", "every_steps = 0\nstore = 'store'");
+    fs::write(cluster.path("run.toml"), config).unwrap();
+    COORDINATORS.into_iter().for_each(|name| cluster.start_with(name, flags));
+    cluster.run("init");
+    cluster
+}
+
+fn hold_and_save(cluster: &Cluster) {
+    cluster.until_whole();
+    cluster.run("hold --wait");
+    cluster.run("checkpoint save --durable");
+}
+
+#[test]
+fn a_file_means_the_run_that_it_has_begun_even_if_only_the_store_answers() {
+    let mut cluster = begun("--run-name other");
+    let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    fs::write(cluster.path("run.toml"), config.replace("'test'", "'other'")).unwrap();
+    cluster.start(&HOSTS);
+    hold_and_save(&cluster);
+    fs::write(cluster.path("run.toml"), config).unwrap();
+    let run = cluster.until("it has an ID", |status| status.current).run_id.unwrap();
+    cluster.kill(&COORDINATORS);
+    assert!(cluster.run("checkpoint verify").contains(&run));
+}
