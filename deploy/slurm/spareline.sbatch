@@ -50,7 +50,7 @@ if (($# < 1)) || [[ ! -f $1/run.toml ]]; then
 fi
 # This script and Slurm use these files before any node has checked them.
 run_dir=$(spareline check-path -- "$1" run.toml initialized{,.new} env credentials logs history \
-    coordinators)
+    coordinators local-folder{,.new})
 shift
 resume=(--if-stopped --before-this-job)
 if [[ ${1:-} == --resume ]]; then
@@ -59,8 +59,33 @@ if [[ ${1:-} == --resume ]]; then
     ((${SLURM_RESTART_COUNT:-0} > 0)) || resume=(--before-this-job)
 fi
 (($# > 0)) || set -- examples/gpt.py
-# Runs that share a node must not share a folder on it.
-local_dir=$SPARELINE_LOCAL_DIR/$(sha256sum <<<"$run_dir" | cut -c1-12)
+
+# record NAME TEXT writes a file of RUN_DIR, so that a power cut leaves all of it or nothing.
+record() {
+    printf '%s\n' "$2" >"$run_dir/$1.new"
+    sync "$run_dir/$1.new"
+    mv -f "$run_dir/$1.new" "$run_dir/$1"
+    sync "$run_dir"
+}
+
+# Runs that share a node must not share a folder on it. So the folder's name follows a RUN_DIR that
+# is renamed, and neither a copy nor a new run at the former path gets it.
+choose_local_dir() {
+    local file=$run_dir/local-folder name='' inode='' path='' here
+    here=$(stat --dereference --format %i "$run_dir")
+    if [[ -e $file ]]; then
+        read -r name inode path <"$file"
+        # A copy on another file system may have the same inode.
+        [[ $path -ef $run_dir ]] ||
+            { [[ $inode == "$here" ]] && ! grep -qsF -- "$name" "$path/local-folder"; } || name=
+    elif [[ -e $run_dir/initialized ]]; then
+        # An earlier release has begun this run.
+        name=$(sha256sum <<<"$run_dir" | cut -c1-12)
+    fi
+    [[ $name =~ ^[0-9a-f]{12}$ ]] || name=$(od -An -N6 -tx1 /dev/urandom | tr -d ' ') path=
+    [[ "$inode $path" == "$here $run_dir" ]] || record local-folder "$name $here $run_dir"
+    local_dir=$SPARELINE_LOCAL_DIR/$name
+}
 
 # Restarts a coordinator that dies. It gives up on bad input (2), and on five short lives in a row.
 supervise() {
@@ -165,6 +190,7 @@ for node in "${nodes[@]}"; do
     addresses+=("$address:$SPARELINE_PORT")
 done
 SPARELINE_COORDINATORS=$(IFS=, && echo "${addresses[*]}")
+choose_local_dir
 export SPARELINE_COORDINATORS SPARELINE_HTTP_PORT run_dir local_dir
 export -f refuse_tmp supervise coordinator machine
 # For operators: `source RUN_DIR/env`, then `spareline status`. Somebody may hold the old file open.
@@ -192,10 +218,7 @@ if [[ ! -e $run_dir/initialized ]]; then
         echo "the run has not begun; see $run_dir/logs" >&2
         exit 1
     fi
-    echo "$count" >"$run_dir/initialized.new"
-    sync "$run_dir/initialized.new"
-    mv "$run_dir/initialized.new" "$run_dir/initialized"
-    sync "$run_dir"
+    record initialized "$count"
 fi
 
 # Only a leader is sure how the last job ended. Coordinators that have lost their folders elect none.

@@ -48,7 +48,7 @@ def job(spareline, tmp_path):
         "SPARELINE_PYTHON": sys.executable,
     }
 
-    def submit(host: str, *flags: str, **more: str) -> int:
+    def submit(host: str, *flags: str, run: Path = run, **more: str) -> int:
         ports = {"SPARELINE_PORT": free_port(), "SPARELINE_HTTP_PORT": free_port()}
         line = [
             "bash",
@@ -93,6 +93,21 @@ def test_a_job_begins_from_the_store(job, spareline, tmp_path, weights_only: str
     line = [spareline, "checkpoint", "list", "--json", "--store", tmp_path / "run/store"]
     newest = json.loads(subprocess.check_output(line))[-1]
     assert [newest["step"], newest["updates"]] == expected
+
+
+def test_a_renamed_run_keeps_its_local_folders_and_shares_them_with_no_other(job, tmp_path):
+    def local_folders_after_a_job(run: Path) -> int:
+        run.mkdir(exist_ok=True)
+        (run / "run.toml").write_text('[run]\ngroups = 2\nparameters = 1000\nstore = "store"\n')
+        assert job(f"{HOST} --steps 5", run=run) == 0
+        return len(list((tmp_path / "local").iterdir()))
+
+    first = tmp_path / "run"
+    assert local_folders_after_a_job(first) == 1
+    copy = shutil.copytree(first, tmp_path / "copy")
+    assert local_folders_after_a_job(first.rename(tmp_path / "renamed")) == 1
+    assert local_folders_after_a_job(copy) == 2
+    assert local_folders_after_a_job(first) == 3
 
 
 def test_a_job_that_cannot_start_does_not_inherit_the_last_ones_success(job):
