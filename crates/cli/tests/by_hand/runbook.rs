@@ -40,3 +40,31 @@ fn a_file_means_the_run_that_it_has_begun_even_if_only_the_store_answers() {
     cluster.kill(&COORDINATORS);
     assert!(cluster.run("checkpoint verify").contains(&run));
 }
+
+#[test]
+fn a_pin_that_a_moved_store_lacks_is_reported() {
+    let mut cluster = begun("");
+    cluster.start(&HOSTS);
+    hold_and_save(&cluster);
+    let pin = cluster.until("it is held", |status| status.current);
+    cluster.run(&format!("checkpoint pin {}", pin.step));
+    for _ in 0..3 {
+        cluster.run("resume");
+        hold_and_save(&cluster);
+    }
+    cluster.run("stop --wait");
+    HOSTS.into_iter().for_each(|name| _ = cluster.exit_code(name));
+    cluster.kill(&COORDINATORS);
+    fs::rename(cluster.path("store"), cluster.path("new")).unwrap();
+    let folder = format!("new/{}/step-{:012}", pin.run_id.unwrap(), pin.step.0);
+    fs::remove_dir_all(cluster.path(&folder)).unwrap();
+    let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    fs::write(cluster.path("run.toml"), config.replace("'store'", "'new'")).unwrap();
+
+    cluster.start(&COORDINATORS);
+    cluster.until("a coordinator leads", |status| status.current);
+    cluster.run("resume");
+    cluster.start(&HOSTS);
+    let warning = format!("checkpoint {} was not found", pin.step);
+    cluster.until("it warns", |status| status.warnings.iter().any(|it| it.contains(&warning)));
+}

@@ -38,7 +38,7 @@ impl CheckpointManager {
         self.is_store_unchecked
     }
 
-    /// Has hosts look for the checkpoints that the commits of an accepted loss may have removed.
+    /// Has hosts look for the checkpoints that an accepted loss or a move of the store has left in doubt.
     fn seek_unseen(&mut self, cluster: &ClusterView) {
         for checkpoint in cluster.catalog.iter() {
             let (step, [on_disks, in_store]) = (checkpoint.step, checkpoint.is_unseen());

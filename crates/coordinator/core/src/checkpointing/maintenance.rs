@@ -112,6 +112,7 @@ impl CheckpointManager {
                 self.last_loaded = self.last_loaded.filter(|&loaded| loaded >= step);
             }
             let is_in_use = is_pinned
+                || checkpoint.awaits_look()
                 || self.candidate() == Some(step)
                 || self.upload.as_ref().is_some_and(|upload| upload.step == step);
             tier.push(TierEntry { step, is_readable, is_in_use });

@@ -85,6 +85,7 @@ impl CheckpointManager {
                 && it.is_restorable()
                 && !self.proposals.has(&CatalogEntry::Incomplete { step: it.step }),
             is_in_use: it.is_pinned
+                || it.awaits_look()
                 || [self.last_loaded, self.candidate()].contains(&Some(it.step)),
         };
         let listed = cluster.catalog.in_tier(Tier::Store);

@@ -235,6 +235,9 @@ impl RunState {
 
     pub(super) fn amend(&mut self, wanted: &RunSpec, out: &mut Vec<Change>) {
         let before = self.spec.min_groups;
+        if wanted.store.is_some() && wanted.store != self.spec.store {
+            self.catalog.note_moved_store();
+        }
         self.spec = self.spec.amended(wanted);
         self.spec.store = wanted.store.clone().or(self.spec.store.take());
         if self.spec.min_groups != before {

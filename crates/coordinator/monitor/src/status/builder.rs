@@ -301,15 +301,7 @@ impl StatusBuilder<'_> {
         if status.checkpoints.is_store_outdated {
             warnings.push(Checkpoints::STORE_OUTDATED.into());
         }
-        warnings.extend(run_state.catalog().iter().rfind(|it| !it.unseen_in.is_empty()).map(
-            |it| {
-                format!(
-                    "the commits that were given up may have removed checkpoint {}; \
-                 `spareline checkpoint list` shows what has been found since",
-                    it.step
-                )
-            },
-        ));
+        warnings.extend(unseen_warning(run_state));
         warnings.extend(status.script_error.clone());
         let replayed = run_state.catalog().divergences().iter().rfind(|it| !it.is_loss);
         if let Some(step) = replayed.map(|it| it.step) {
@@ -338,6 +330,23 @@ impl StatusBuilder<'_> {
         }
         warnings
     }
+}
+
+/// A checkpoint that an accepted loss or a move of the store may have cost.
+fn unseen_warning(run_state: &RunState) -> Option<String> {
+    let mut unseen = run_state.catalog().iter().rev().filter(|it| !it.unseen_in.is_empty());
+    unseen.find_map(|it| {
+        let step = it.step;
+        if Some(it.log_id) < run_state.catalog().latest_loss() {
+            return Some(format!(
+                "the commits that were given up may have removed checkpoint {step}; \
+                 `spareline checkpoint list` shows what has been found since"
+            ));
+        }
+        it.is_incomplete_in_store.then(|| {
+            format!("checkpoint {step} was not found since the store has moved; keep the old store")
+        })
+    })
 }
 
 fn data_warnings(status: &Status, run_state: &RunState) -> impl Iterator<Item = String> {
