@@ -363,6 +363,10 @@ async fn accept_loss(client: &Client, confirmed: bool) -> anyhow::Result<()> {
         return Err(Refusal::new(cause, "read docs/RUNBOOK.md, then pass --yes").into());
     }
     eprintln!("accepted at {}", client.accept_loss().await?.join(", "));
+    eprintln!(
+        "pins may be lost too, so each listed checkpoint that hosts still find will be pinned; \
+         `spareline checkpoint unpin` releases one"
+    );
     // Hosts with a lost state exit, so none may be left to tell the store later.
     wait_until_store_knows(client, "the loss is accepted").await
 }

@@ -418,3 +418,15 @@ fn a_save_that_is_late_is_not_begun_a_second_time_for_the_same_step() {
     rig.ask(|manager, now, cluster| manager.begin_save(now, cluster, &mut Vec::new()));
     assert_eq!(rig.checkpoint_manager.saves.len(), 1);
 }
+
+#[test]
+fn a_checkpoint_that_has_outlived_the_commits_of_an_accepted_loss_is_pinned() {
+    let mut rig = Rig::new(2, 1);
+    rig.run_to(15);
+    rig.wait(5);
+    let (step, log_id) = (Step(16), Default::default());
+    rig.catalog.note_divergence(Divergence { step, log_id, is_loss: true, kept: Vec::new() });
+    rig.run_to(95);
+    rig.wait(5);
+    assert!(rig.catalog.get(Step(10)).is_some_and(|it| it.is_pinned && it.is_durable()));
+}
