@@ -72,7 +72,7 @@ impl Command {
             Self::Save | Self::ForgetStore | Self::ScriptEvaluated { .. } | Self::HostsStarting => {
                 None
             }
-            Self::Plan(PlanChange::ConfirmSave(_)) => None,
+            Self::Plan(PlanChange::ConfirmSave(_)) | Self::StoreDamaged(_) => None,
             // It names the end that it is about.
             Self::Epilogue { .. } => None,
         }

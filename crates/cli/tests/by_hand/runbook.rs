@@ -42,6 +42,24 @@ fn a_file_means_the_run_that_it_has_begun_even_if_only_the_store_answers() {
 }
 
 #[test]
+fn a_copy_in_the_store_that_verify_finds_damaged_is_made_again() {
+    let mut cluster = begun("");
+    cluster.start(&HOSTS);
+    hold_and_save(&cluster);
+    let status = cluster.until("it is held", |status| status.current);
+    let folder = format!("store/{}/step-{:012}", status.run_id.unwrap(), status.step.0);
+    let mut files = fs::read_dir(cluster.path(&folder)).unwrap().map(|it| it.unwrap().path());
+    let file = files.find(|it| it.extension().is_some_and(|it| it == "safetensors")).unwrap();
+    let mut bytes = fs::read(&file).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&file, bytes).unwrap();
+
+    assert_eq!(cluster.try_run("checkpoint verify").status.code(), Some(1));
+    cluster.run("checkpoint save --durable");
+    cluster.run("checkpoint verify --store store");
+}
+
+#[test]
 fn a_pin_that_a_moved_store_lacks_is_reported() {
     let mut cluster = begun("");
     cluster.start(&HOSTS);

@@ -19,7 +19,7 @@ pub const STORE_SLOW_AFTER: Duration = Duration::from_secs(10);
 #[derive(clap::Args)]
 pub struct Location {
     #[command(flatten)]
-    cluster: options::Cluster,
+    pub(super) cluster: options::Cluster,
     /// Read this folder or bucket alone, without asking a run
     #[arg(long, value_name = "URL")]
     store: Option<String>,

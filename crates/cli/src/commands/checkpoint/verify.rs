@@ -1,12 +1,13 @@
 use std::{
+    cell::Cell,
     collections::BTreeSet,
     io::{self, Write},
     path::Path,
 };
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use spareline_protocol::{Refusal, RunId, Shard, Step};
-use spareline_store::{RateLimit, check_local, check_remote};
+use spareline_protocol::{Command, Refusal, RunId, Shard, Step};
+use spareline_store::{RateLimit, StoreError, check_local, check_remote};
 
 use super::{
     locator::{Found, Holder, Location, Locator, Unreadable, describe},
@@ -73,7 +74,14 @@ async fn verify_others(
     let has_live_holder = holders.any(|it| it.address.is_some());
     for found in chosen.iter().filter(|it| verified.insert((it.run, it.step))) {
         overtaken_runs.remove(&found.run);
-        let mut problems = verify(&locator, found).await;
+        let is_store_damaged = Cell::new(false);
+        let mut problems = verify(&locator, found, &is_store_damaged).await;
+        if is_store_damaged.get()
+            && locator.network.is_some()
+            && let Err(error) = report_damage(&args.location.cluster, found.step).await
+        {
+            eprintln!("warning: the run has not heard of the damage in its store: {error}");
+        }
         let mut tiers = (found.on_disks && has_live_holder, found.in_store);
         problems.retain(|(tier, _)| *tier == Tier::Store || has_live_holder);
         if !problems.is_empty() {
@@ -157,11 +165,21 @@ pub async fn verify_without_hosts(
     Err(Refusal::new(cause, hint).into())
 }
 
+/// Before a save or a stop counts on a copy in the store, the run itself checks only its size.
+async fn report_damage(cluster: &Cluster, step: Step) -> anyhow::Result<()> {
+    cluster.client()?.command(Command::StoreDamaged(step)).await?;
+    Ok(())
+}
+
 /// Each problem, with the tier that has it.
-async fn verify(locator: &Locator, found: &Found) -> Vec<(Tier, String)> {
+async fn verify(
+    locator: &Locator,
+    found: &Found,
+    is_store_damaged: &Cell<bool>,
+) -> Vec<(Tier, String)> {
     let bar = &bytes_bar(format!("verifying step {}", found.step), found.size_bytes());
     let checks = stream::iter(&found.shards).map(|(shard, holders)| async move {
-        let problems = problems_of(locator, found, shard, holders).await;
+        let problems = problems_of(locator, found, shard, holders, is_store_damaged).await;
         bar.inc(shard.size_bytes);
         problems
             .into_iter()
@@ -175,6 +193,7 @@ async fn verify(locator: &Locator, found: &Found) -> Vec<(Tier, String)> {
         && let Ok(store) = locator.store().await
         && let Err(error) = store.manifest(found.run, found.step).await
     {
+        is_store_damaged.update(|it| it || matches!(error, StoreError::Damaged(_)));
         problems.push((Tier::Store, error.to_string()));
     }
     if found.in_store
@@ -190,6 +209,7 @@ async fn problems_of(
     found: &Found,
     shard: &Shard,
     holders: &[Holder],
+    is_store_damaged: &Cell<bool>,
 ) -> Vec<(Tier, String)> {
     let mut problems = Vec::new();
     for Holder { name, address } in holders {
@@ -207,6 +227,7 @@ async fn problems_of(
         && let Ok(store) = locator.store().await
         && let Err(error) = store.download(found.run, shard, &RateLimit::unlimited()).await
     {
+        is_store_damaged.update(|it| it || matches!(error, StoreError::Damaged(_)));
         problems.push((Tier::Store, error.to_string()));
     }
     problems

@@ -107,6 +107,12 @@ impl CheckpointManager {
         }
     }
 
+    /// The entry for a copy in the store that an operator's read has found damaged.
+    pub fn on_damage_reported(&mut self, step: Step) -> CatalogEntry {
+        self.progress.forget(Tier::Store, step);
+        CatalogEntry::Incomplete { step }
+    }
+
     /// Call this once when a stop begins to save. A write that was delayed may have put a retired
     /// checkpoint's manifest back, and a run that has stopped sweeps no more.
     pub fn begin_stop(&mut self, cluster: &ClusterView) {

@@ -150,6 +150,12 @@ impl Leader {
                 cx.storage.checkpoints.may_forget_store().map(|()| Entry::ForgetStore)
             }
             Command::ForgetStore => Ok(Entry::ForgetStore),
+            Command::StoreDamaged(step) => match run_state.catalog().get(step) {
+                Some(it) if it.in_store => {
+                    Ok(Entry::Catalog(cx.storage.checkpoints.on_damage_reported(step)))
+                }
+                _ => return cx.act(done),
+            },
             Command::Hold { after } => Ok(run_state.hold_entry(after, false)),
             Command::HoldLater(after) => {
                 run_state.check_later_hold(after).map(|()| run_state.hold_entry(Some(after), false))
