@@ -95,6 +95,12 @@ pub fn check_place(folder: &Path, store: Option<&str>) -> Result<(), Refusal> {
     place.arrive(&folder, before.as_deref(), store)
 }
 
+/// Whether an original that can be read from here has this store, to which it may have moved since.
+fn uses_now(original: &Path, store: &str) -> bool {
+    let place = read(original).ok().flatten().filter(|it| it.folder == original);
+    place.and_then(|it| it.store).is_some_and(|its| is_same_store(&its, store))
+}
+
 fn inode_of(folder: &Path) -> u64 {
     fs::metadata(folder).map_or(0, |it| it.ino())
 }
@@ -161,7 +167,9 @@ impl Place {
         self.originals.retain(|original, _| original != folder && *original != on(&here));
         (self.folder, self.inode, self.machine) = (folder.into(), inode, Some(here));
         let Some(store) = store else { return Ok(()) };
-        let shared = self.originals.iter().find(|(_, its)| is_same_store(its, store));
+        let shared = self.originals.iter().find(|(original, its)| {
+            is_same_store(its, store) || before != Some(store) && uses_now(original, store)
+        });
         shared.map_or(Ok(()), |(original, _)| Err(shares_a_store(folder, original, store)))
     }
 
@@ -276,6 +284,14 @@ mod tests {
             assert!(rig.start(folder, store).await.unwrap_err().contains("is a copy of"));
         }
         assert_eq!(rig.start("a", "s").await, Ok(0));
+    }
+
+    #[tokio::test]
+    async fn a_copy_does_not_follow_its_original_to_a_moved_store() {
+        let rig = Rig::new().await;
+        rig.copy("a", "b");
+        assert_eq!(rig.start("a", "t").await, Ok(1));
+        assert!(rig.start("b", "t").await.unwrap_err().contains("is a copy of"));
     }
 
     #[tokio::test]
