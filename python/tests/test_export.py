@@ -18,10 +18,12 @@ from torch import nn
 
 class Wrapper(nn.Module):
     def state_dict(self, **options):
-        return self.inner.state_dict(**options) | {"packed": (torch.ones(1),)}
+        converted = {"packed": (torch.ones(1),), "turned": self.turned.t()}
+        return self.inner.state_dict(**options) | converted
 
 torch.manual_seed(0)
 model = Wrapper()
+model.register_buffer("turned", torch.zeros(2, 2))
 model.inner = nn.Sequential(*(nn.Linear(2, 2, bias=False) for _ in range(3)))
 model.inner[1].requires_grad_(False)
 model.inner[2].weight = model.inner[0].weight
@@ -38,12 +40,13 @@ def test_an_export_follows_the_state_dict(cluster: Cluster):
     (script := cluster.out / "wrapped.py").write_text(WRAPPED)
     cluster.launch("--groups 1 --spares 1 --coordinators 1", script)
     cluster.finish()
-    assert sorted(cluster.export()) == ["0.weight", "1.weight"]
+    assert sorted(cluster.export()) == ["0.weight", "1.weight", "turned"]
 
     file, options = cluster.out / "all", ["--optimizer", "--dtype=bfloat16"]
     command = [SPARELINE, "checkpoint", "export", file, f"--store={cluster.dir}/store", *options]
     said = subprocess.run(command, capture_output=True, text=True, check=True).stderr
     assert "lacks `packed`" in said
+    assert "state_dict converts or copies `turned`," in said
     tensors = load_file(file)
     assert tensors["0.weight"].dtype == tensors["1.weight"].dtype == torch.bfloat16
     with safe_open(file, "pt") as opened:
@@ -54,4 +57,5 @@ def test_an_export_follows_the_state_dict(cluster: Cluster):
 
     convert.to_dcp(file, folder := cluster.out / "dcp")
     keys = dcp.FileSystemReader(folder).read_metadata().state_dict_metadata
-    assert {it for it in keys if it.startswith("model.")} == {f"model.{i}.weight" for i in range(3)}
+    expected = {"model.turned", *(f"model.{i}.weight" for i in range(3))}
+    assert {it for it in keys if it.startswith("model.")} == expected

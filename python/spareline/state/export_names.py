@@ -23,10 +23,14 @@ class ExportNames:
         names: dict[str, list[str]] = {}
         #: The entries of the `state_dict` that the state does not have.
         self._lacking: list[str] = []
+        #: Those that it has only as another tensor. Equal values prove nothing: both may be zeros.
+        self._converted: list[str] = []
         for key, value in entries.items():
             name = next((known[it] for it in _identities(value) if it in known), None)
             if key in ours and (name is None or {*_identities(value)} & {*_identities(ours[key])}):
                 names.setdefault(key, []).insert(0, key)
+                if name is None:
+                    self._converted.append(key)
             elif name is not None:
                 names.setdefault(name, []).append(key)
             elif not key.endswith("_extra_state"):
@@ -41,6 +45,7 @@ class ExportNames:
             "names": {name: its for name, its in self._names.items() if name in tensors},
             "parameters": [name for name in tensors if name in self._parameters],
             "lacking": self._lacking,
+            "converted": [name for name in self._converted if name in tensors],
         }
 
 

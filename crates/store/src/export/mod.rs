@@ -39,6 +39,8 @@ struct Model {
     names: BTreeMap<String, Vec<String>>,
     parameters: BTreeSet<String>,
     lacking: BTreeSet<String>,
+    #[serde(default)]
+    converted: BTreeSet<String>,
 }
 
 /// Which tensors an export includes.
@@ -83,6 +85,8 @@ pub struct Omissions {
     pub extra_state: BTreeSet<String>,
     /// The entries of the model's `state_dict` that no checkpoint has, such as packed weights.
     pub unsaved: BTreeSet<String>,
+    /// The entries for which the `state_dict` gives another tensor than the model computes with.
+    pub converted: BTreeSet<String>,
 }
 
 impl Export {
@@ -165,6 +169,7 @@ impl Export {
         }
         self.names.extend(model.names);
         self.omissions.unsaved.extend(model.lacking);
+        self.omissions.converted.extend(model.converted);
         Ok(())
     }
 

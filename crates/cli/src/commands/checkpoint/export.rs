@@ -79,7 +79,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         export = add_shards(export, &locator, found) => export?,
         _ = tokio::signal::ctrl_c() => return Ok(Exit::Interrupted),
     };
-    let Omissions { parameters, others, extra_state, unsaved } = export.omissions();
+    let Omissions { parameters, others, extra_state, unsaved, converted } = export.omissions();
     if !parameters.is_empty() && !args.first_copy {
         let cause = format!("the ranks hold different copies of {}", some_of(parameters));
         let hint = "a name must mean one tensor on all ranks; if these are replicas that differ \
@@ -97,6 +97,13 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             "the file lacks {} of the model's state_dict: a checkpoint has only parameters, \
              buffers and extra state",
             some_of(unsaved)
+        );
+    }
+    if !converted.is_empty() {
+        eprintln!(
+            "the model's state_dict converts or copies {}, but the file has the tensors that the \
+             model computes with: load them without a conversion",
+            some_of(converted)
         );
     }
     let (run, step) = (found.run.to_string(), found.step.to_string());
