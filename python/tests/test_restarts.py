@@ -121,6 +121,16 @@ def test_a_job_does_not_take_back_a_stop_that_came_while_it_started(cluster: Clu
     assert not is_refused or ("--rewind-to" in flags and "steered otherwise" in cluster.output())
 
 
+def test_a_run_that_was_killed_is_rewound_at_the_first_try(cluster: Cluster):
+    cluster.launch("--coordinators 1 --keep-last 99", script := write_script(cluster))
+    cluster.train(groups=2)
+    cluster.command("checkpoint", "save", "--durable")
+    saved = min(cluster.dir.glob("store/*/step-*/manifest.json")).parent.name
+    cluster.black_out()
+    cluster.launch(f"--rewind-to {int(saved.removeprefix('step-'))}", script)
+    cluster.until("it was rewound", lambda: "goes on from the state of step" in cluster.output())
+
+
 def test_a_job_does_not_take_back_a_stop_although_its_leader_has_restarted(cluster: Cluster):
     cluster.launch("--coordinators 1", script := write_script(cluster))
     cluster.train(groups=2)

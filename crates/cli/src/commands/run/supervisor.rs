@@ -480,6 +480,10 @@ async fn change_plan(
         ) {
             tokio::time::sleep(TICK).await;
         }
+        if !matches!(status.state, State::Stopped | State::Halted) {
+            // The rewind must count as given after that end. This fails if another has steered since.
+            seen = client.command_as_of(Command::StopNow, seen).await?;
+        }
         verify_without_hosts(&cluster, to, Some(&hosts_dir)).await?;
         seen =
             client.command_as_of(Command::Plan(PlanChange::Rewind { to: Step(to) }), seen).await?;
