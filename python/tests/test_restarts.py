@@ -131,6 +131,15 @@ def test_a_run_that_was_killed_is_rewound_at_the_first_try(cluster: Cluster):
     cluster.until("it was rewound", lambda: "goes on from the state of step" in cluster.output())
 
 
+def test_a_refused_rewind_leaves_what_an_upgrade_needs(cluster: Cluster):
+    cluster.launch("--coordinators 1", script := write_script(cluster))
+    cluster.train(groups=2)
+    cluster.stop()
+    cluster.launch("--rewind-to 999999", script)
+    cluster.finish(2)
+    assert (cluster.dir / "nodes/c0/stopped.cbor").exists()
+
+
 def test_a_job_does_not_take_back_a_stop_although_its_leader_has_restarted(cluster: Cluster):
     cluster.launch("--coordinators 1", script := write_script(cluster))
     cluster.train(groups=2)

@@ -132,7 +132,10 @@ impl<'a> Supervisor<'a> {
                     (self.args.roll_back, PlanChange::RollBack),
                 ],
             );
-            self.without_hosts(change).await??;
+            if let Err(error) = self.without_hosts(change).await? {
+                self.end_coordinators().await;
+                return Err(error);
+            }
         }
         let mut signals = StopSignals::listen()?;
         let outcome = self.supervise(&mut signals).await;
