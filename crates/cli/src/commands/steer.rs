@@ -243,12 +243,18 @@ impl Options {
         self.wait_until(has_taken_effect).await
     }
 
-    /// Does nothing without `--wait`.
+    /// Does nothing without `--wait`. Fails if the run ends first.
     async fn wait_until(&self, has_taken_effect: impl Fn(&Status) -> bool) -> anyhow::Result<()> {
         if !self.wait {
             return Ok(());
         }
-        let status = self.watch(has_taken_effect).await?;
+        let has_ended = |it: &Status| it.state == State::Stopped && !it.is_suspended;
+        let status = self.watch(|it| has_taken_effect(it) || has_ended(it)).await?;
+        anyhow::ensure!(
+            has_taken_effect(&status),
+            "the command is logged, but the run has ended before it took effect: {}",
+            status.summary
+        );
         eprintln!("{}: {}", status.state, status.summary);
         Ok(())
     }

@@ -60,6 +60,16 @@ fn a_copy_in_the_store_that_verify_finds_damaged_is_made_again() {
 }
 
 #[test]
+fn a_wait_for_a_resize_fails_once_the_run_has_stopped() {
+    let mut cluster = Cluster::training();
+    cluster.spawn("resize", &mut cluster.command("resize --groups 4 --wait"));
+    eventually("it waits", || cluster.log_of("resize").contains("4 groups").then_some(()));
+    cluster.run("stop");
+    cluster.until("it has stopped", |status| status.state == State::Stopped);
+    assert_eq!(cluster.exit_code("resize"), Some(1));
+}
+
+#[test]
 fn a_pin_that_a_moved_store_lacks_is_reported() {
     let mut cluster = begun("");
     cluster.start(&HOSTS);
