@@ -306,6 +306,7 @@ impl Shortcut {
     }
 
     /// Gives the answer back if the network thread is busy. This never waits for it.
+    #[expect(clippy::result_large_err, reason = "the argument is handed back")]
     pub fn answer(&self, done: Done) -> Result<(), Done> {
         let driver = self.driver.upgrade();
         let Some(Ok(mut driver)) = driver.as_deref().map(Mutex::try_lock) else { return Err(done) };
