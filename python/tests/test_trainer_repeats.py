@@ -137,3 +137,13 @@ def test_a_group_that_is_given_that_step_begins_the_epoch_as_the_main_one(
     note = saved.append
     train(lambda: SavesAtEpochStart(lambda *it: note(it)), *[6] * is_new_process)
     assert saved == [(0, 0), (1, 3), (2, 6), (3, 9)]
+
+
+def test_a_main_process_that_was_left_behind_takes_the_records_back(stub, train, tmp_path):
+    class LeftBehind(Hooks):
+        def begin(self, model, epoch, loss):
+            for claim in [*tmp_path.glob("out/*/claim-*")] * (epoch == 1):
+                claim.rename(claim.with_name("claim-4-0"))  # Another group has been given step 3.
+
+    train(LeftBehind)
+    assert any(tmp_path.glob("out/*/step-6-6"))

@@ -216,6 +216,9 @@ class Records:
         """Call it after each commit. Returns whether the step has yet to be logged."""
         is_main_group, is_stale = self._run.is_main_group, step != self._latest + 1
         self._note_step(step)
+        if is_main_group and self._has_claimed and not is_stale:
+            # A group that was left behind may be back for the very next step.
+            self._is_superseded |= not self._group_owns()
         self._has_claimed &= is_main_group and not self._is_superseded
         if is_stale or (is_main_group and not self._has_claimed and step >= self._recorded):
             self._read(warn=is_main_group and not self._has_claimed and step > 1)
@@ -350,7 +353,7 @@ class Records:
                 torch.zeros(1, device=self._device).item()
                 ranks.wait_for_ranks()
         # The hooks that follow must not log and save in two processes.
-        if self._is_evaluating and not ranks.from_rank_0(lambda: b"ours" * self._owns()):
+        if self._is_evaluating and not self._group_owns():
             self._is_superseded = True
             self._keeper.resign()
 
@@ -637,6 +640,9 @@ class Records:
         if self._claim is not None and not self._own_folder.exists():
             self._claim.mkdir(parents=True)  # Somebody has emptied the trainer's folder.
         return self._claim is not None and self._run.is_main and self._claim.exists()
+
+    def _group_owns(self) -> bool:
+        return not ranks.from_rank_0(lambda: b"" if self._owns() else b"lost")
 
     def _flag_unless_passed(self) -> bytes:
         return b"" if self._step_in_file() > self._run.current_log_step else b"due"
