@@ -22,6 +22,7 @@ from torch.utils.data import DataLoader
 import huggingface_script
 import lightning_script
 import spareline
+import test_trainer_hooks
 from cluster import Cluster
 from cluster.power import Disk
 from spareline.integrations import huggingface
@@ -480,3 +481,33 @@ def test_a_new_main_process_has_what_setup_opens_on_rank_zero(stub, monkeypatch,
         with stopping_after(monkeypatch, stub, step):
             lightning_script.fit(lightning(tmp_path, Logging(), Preparing()), Model())
     assert ((tmp_path / "fit").read_text(), prepared) == ("1,2,3,4,", ["fit"])
+
+
+@pytest.mark.parametrize("opens_log", [False, True])
+def test_a_new_main_process_keeps_the_split_of_its_setup(stub, monkeypatch, tmp_path, opens_log):
+    class Data(pl.LightningDataModule):
+        file = None if opens_log else sys.stdout
+
+        def setup(self, stage):
+            self.split = object()
+            splits.append(self.split)
+            if stage == "test":
+                self.test_set = []
+            if self.trainer.is_global_zero:
+                self.file = sys.stdout
+
+        def train_dataloader(self):
+            return DataLoader(torch.ones(4))
+
+        def test_dataloader(self):
+            return DataLoader(self.test_set)
+
+        def teardown(self, stage):
+            if self.trainer.is_global_zero:
+                self.file.flush()
+
+    splits: list[object] = []
+    with stopping_after(monkeypatch, stub, 2):
+        lightning(tmp_path).fit(test_trainer_hooks.Model(), Data())
+    lightning(tmp_path).fit(test_trainer_hooks.Model(), data := Data())
+    assert (data.split, len(splits)) == (splits[1], 2 + opens_log)

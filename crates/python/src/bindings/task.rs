@@ -414,15 +414,8 @@ impl From<Done> for host::Done {
             Done::Digest { digest } => Self::Digest(Digest(digest)),
             Done::Rendezvous {} => Self::Rendezvous { after: Duration::ZERO },
             Done::Computed { summary, digest, loss, stop_asked_in, samples, divisor } => {
-                let (
-                    norm_squared,
-                    sum,
-                    hash,
-                    extras_hash,
-                    extras,
-                    extras_may_differ,
-                    may_be_noisy,
-                ) = summary;
+                let (norm_squared, sum, hash, extras_hash, extras, extras_may_differ, may_be_noisy) =
+                    summary;
                 let stop_asked_in = stop_asked_in.map(protocol::Step);
                 Self::Computed {
                     gradient: bytes::Bytes::new(),

@@ -2,6 +2,7 @@
 
 import hashlib
 import pickle
+import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -25,6 +26,7 @@ from spareline.integrations.repeats import undoing_changes
 from spareline.integrations.start import Start
 
 _START_HOOKS = ("on_fit_start", "on_train_start")
+_WHILE_FITTING = re.compile(r"on_(?!test|predict)\w+|(training|validation)_step|teardown")
 _LOGGING = ("write", "writerow", "add_scalar", "log")
 _RANKS = {"is_global_zero", "global_rank", "rank_zero_only"}
 
@@ -42,10 +44,9 @@ class StartHooks:
         own = [it for it in callbacks if not type(it).__module__.startswith("lightning.")]
         calls: list[tuple[partial[None], bool]] = []
         stage: dict[str, Any] = {"stage": TrainerFn.FITTING}
-        for owner in self._trainer.datamodule, *own, self._module:
-            if owner is not None and _lacks_what_setup_assigns(owner):
-                arguments = both if isinstance(owner, Callback) else ()
-                calls.append((partial(owner.setup, *arguments, **stage), False))
+        for owner in _lacking_setup([self._trainer.datamodule, *own, self._module]):
+            arguments = both if isinstance(owner, Callback) else ()
+            calls.append((partial(owner.setup, *arguments, **stage), False))
         for hook in _START_HOOKS:
             calls += [
                 (partial(getattr(it, hook), *both), overrides(it, Callback, hook)) for it in own
@@ -61,6 +62,7 @@ class StartHooks:
         with (
             undoing_changes(run, self._module, self._trainer.callbacks),
             keeping_files(self._module),
+            _keeping_values(self._trainer.datamodule),
         ):
             yield
             now = self._attributes().items()
@@ -154,11 +156,23 @@ def _is_log(value: object, before: object) -> bool:
     return not is_plain and any(hasattr(type(value), it) for it in _LOGGING)
 
 
-def _lacks_what_setup_assigns(owner: Any) -> bool:
+def _lacking_setup(owners: list[Any]) -> Iterator[Any]:
     """It is not repeated without need, since it may rewrite the data that others are reading."""
-    assigned = (it.removesuffix("=") for it in names_in(owner.setup) if it.endswith("="))
-    is_scripts = bool(scripts_hooks([owner], "setup"))
-    return is_scripts and any(getattr(owner, it, None) is None for it in assigned)
+    hooks = {it for owner in owners for it in dir(type(owner)) if _WHILE_FITTING.fullmatch(it)}
+    used = set[str]().union(*map(names_in, scripts_hooks(owners, *hooks)))
+    for owner in owners:
+        names = set[str]().union(*map(names_in, scripts_hooks([owner], "setup")))
+        if any(f"{it}=" in names and getattr(owner, it, None) is None for it in used):
+            yield owner
+
+
+@contextmanager
+def _keeping_values(owner: object) -> Iterator[None]:
+    """A second `setup` of a data module would draw another split."""
+    attributes = getattr(owner, "__dict__", {})
+    before = {name: it for name, it in attributes.items() if it is not None}
+    yield
+    attributes |= {k: it for k, it in before.items() if not _is_log(attributes.get(k), it)}
 
 
 def _asks_rank(hook: Any) -> bool:
