@@ -1,6 +1,9 @@
 """A callback goes on working in the process that becomes the main one."""
 
+import math
+import time
 from collections import defaultdict, deque
+from contextlib import contextmanager
 from unittest.mock import MagicMock
 
 import numpy as np
@@ -15,6 +18,7 @@ from spareline.integrations.lightning.loop import Loop
 from spareline.integrations.lightning.start_hooks import from_rank_zero
 from spareline.integrations.start import Start
 from spareline.integrations.step_ends import StepEnds
+from spareline.training.link import Link
 from test_trainer_hooks import Hooks, train  # noqa: F401
 from test_trainer_records import stub  # noqa: F401
 from trainer_faults import stopping_after
@@ -147,3 +151,23 @@ def test_a_main_process_that_was_left_behind_takes_the_records_back(stub, train,
 
     train(LeftBehind)
     assert any(tmp_path.glob("out/*/step-6-6"))
+
+
+def test_a_slow_hook_at_an_epochs_start_is_waited_for(stub, train, monkeypatch):
+    @contextmanager
+    def in_user_code(_, seconds: float = math.inf):
+        declared.append(seconds)
+        yield
+        declared.pop()
+
+    class Slow(Hooks):
+        def begin(self, model, epoch, loss):
+            note((epoch, max(declared, default=0)))
+            time.sleep(2.1 * (epoch == 1))
+
+    declared, seen, stub.not_main_in, stub.is_owed = [], [], {9}, False
+    note = seen.append
+    monkeypatch.setattr(Link, "in_user_code", in_user_code)
+    train(Slow)
+    seconds = dict(seen)
+    assert seconds[1] >= 2 and all(2.1 < seconds[it] < math.inf for it in (2, 3))

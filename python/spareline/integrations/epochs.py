@@ -62,7 +62,10 @@ class EpochStarts:
             with self._checks.on_every_host([]):
                 if self._records.claim_for_epochs_start():
                     self._elect()
-        self.reach(epoch)
+            with self._records.beginning_epoch():
+                self.reach(epoch)
+        else:
+            self.reach(epoch)
         self._run.adapter.settle_step()
 
     def reach(self, epoch: int) -> None:

@@ -39,6 +39,15 @@ class Patience:
             self.learn(time.monotonic() - began_at)
 
     @contextmanager
+    def beginning_epoch(self) -> Iterator[None]:
+        """The main group calls those hooks before the others, so no peer shows what they take."""
+        self.recall()
+        began_at = time.monotonic()
+        with self._run.adapter.waited_for(self._seconds):
+            yield
+        self.learn(time.monotonic() - began_at)
+
+    @contextmanager
     def not_counting(self) -> Iterator[None]:
         """For an evaluation's batches, which show that they are at work."""
         since = time.monotonic()
@@ -54,7 +63,7 @@ class Patience:
                 (self._folder() / "patience").write_text(str(self._seconds))
 
     def recall(self) -> None:
-        """For a group that becomes the main one."""
+        """Takes over what the main groups have learned."""
         self._seconds = max(self._seconds, self._run.adapter.state_bytes / _SLOW_DISK_BYTES_PER_S)
         with suppress(OSError, ValueError):
             self._seconds = max(self._seconds, float((self._folder() / "patience").read_text()))

@@ -31,7 +31,7 @@ import os
 import shutil
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from copy import deepcopy
 from functools import partial
 from pathlib import Path
@@ -265,6 +265,9 @@ class Records:
         with replaced(self, "_is_resuming", True):
             self._read(warn=False)
         return self._has_claimed
+
+    def beginning_epoch(self) -> AbstractContextManager[None]:
+        return self._patience.beginning_epoch()
 
     def first_to_begin(
         self, updates: int, name: str, own: dict[str, Any]

@@ -140,6 +140,10 @@ class Adapter:
         finally:
             trainer.is_main_group = usual
 
+    def waited_for(self, seconds: float) -> AbstractContextManager[None]:
+        """The other groups wait as for `run.evaluating(seconds)`, but nothing is undone."""
+        return self._loop.link.in_user_code(seconds)
+
     def waited_for_only_at_work(self) -> AbstractContextManager[None]:
         """For work that another group can repeat, inside a `run.evaluating()`.
 
