@@ -1,6 +1,7 @@
 """Which process writes a trainer's files, where it writes them, and what a power cut leaves."""
 
 import csv
+import multiprocessing
 import os
 import shutil
 import subprocess
@@ -27,6 +28,7 @@ from cluster import Cluster
 from cluster.power import Disk
 from spareline.integrations import huggingface
 from spareline.integrations.huggingface.checkpoints import replace_model
+from spareline.integrations.kept_files import keeping_files
 from spareline.integrations.lightning import SparelineStrategy
 from spareline.integrations.start import Start
 from test_trainer_records import Climb, stub  # noqa: F401
@@ -511,3 +513,23 @@ def test_a_new_main_process_keeps_the_split_of_its_setup(stub, monkeypatch, tmp_
         lightning(tmp_path).fit(test_trainer_hooks.Model(), Data())
     lightning(tmp_path).fit(test_trainer_hooks.Model(), data := Data())
     assert (data.split, len(splits)) == (splits[1], 2 + opens_log)
+
+
+def test_a_process_that_a_repeated_hook_forks_may_remove_files(tmp_path):
+    (uploaded := tmp_path / "uploaded").write_text("weights")
+    with keeping_files(None):
+        (uploader := multiprocessing.get_context("fork").Process(target=uploaded.unlink)).start()
+    uploader.join()
+    assert not uploaded.exists()
+
+
+@pytest.mark.parametrize("way", ["rotate", "clear"])
+def test_a_log_that_a_repeated_hook_could_not_move_is_continued(tmp_path, way: str):
+    (log := tmp_path / "log").write_text("2,")
+    (backup := tmp_path / "log.1").write_text("1,")
+    with keeping_files(None):
+        log.replace(backup) if way == "rotate" else shutil.rmtree(tmp_path)
+        file = log.open("w")
+    with file:
+        file.write("3,")
+    assert backup.read_text() + log.read_text() == "1,2,3,"

@@ -54,7 +54,8 @@ class _Files:
     """Each method gets the function that it stands for, and that function's arguments."""
 
     def __init__(self, opens_logs: bool) -> None:
-        self.thread: int | None = threading.get_ident()
+        #: By the system's number, which differs in a process that the hook forks.
+        self.thread: int | None = threading.get_native_id()
         self._opens_logs = opens_logs
         #: What the hook has created, and what it believes that it has removed.
         self._own: set[Path] = set()
@@ -76,9 +77,9 @@ class _Files:
 
     def open(self, plain: _Function, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
         if "r" not in mode and not self._may_write(file) and not options.get("opener"):
-            if _resolved(file) in self._kept:
+            if is_kept := _is_in(_resolved(file), self._kept):
                 mode = mode.replace("x", "w")
-            if "w" in mode and not self._opens_logs:
+            if "w" in mode and (is_kept or not self._opens_logs):
                 opened = plain(os.memfd_create("discarded"), mode, *args, **options)
                 self._diverted.append((ref(opened), _resolved(file)))
                 return opened
@@ -137,7 +138,7 @@ class _Guarded:
         self._files, self._guard, self._plain = files, guard, plain
 
     def __call__(self, *args: Any, **options: Any) -> Any:
-        if threading.get_ident() != self._files.thread:
+        if threading.get_native_id() != self._files.thread:
             return self._plain(*args, **options)
         return self._guard(self._plain, *args, **options)
 
