@@ -15,7 +15,7 @@ import pytest
 FOLDER = Path(__file__).parent
 PROJECT = FOLDER.parents[2]
 #: These depend on timing, and do not show in every run.
-NOW_AND_THEN: set[str] = {"runbook_7"}
+NOW_AND_THEN: set[str] = set()
 
 _PATHS = {
     "PROJECT": PROJECT,

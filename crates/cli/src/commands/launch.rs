@@ -244,12 +244,7 @@ async fn supervise(
         {
             status = polled;
         }
-        if status.current {
-            let is_at_rest = status.state == State::Held
-                && !status.is_finished
-                && status.checkpoints.shortfall(status.step).is_none();
-            at_rest = is_at_rest.then(|| status.clone());
-        }
+        follow_rest(&mut at_rest, &status);
         if is_draining && is_news {
             deadline.check(Instant::now(), &status)?;
         }
@@ -295,6 +290,17 @@ async fn supervise(
         bail!("no host of this machine is left in the run\n\nhint: fix the error above");
     }
     Ok(Exit::Success)
+}
+
+/// Only a leader can say that the run is held and saved, but any coordinator that it has gone on.
+fn follow_rest(at_rest: &mut Option<Status>, status: &Status) {
+    if status.current {
+        let is_at_rest = status.state == State::Held
+            && !status.is_finished
+            && status.checkpoints.shortfall(status.step).is_none();
+        *at_rest = is_at_rest.then(|| status.clone());
+    }
+    at_rest.take_if(|it| status.step > it.step);
 }
 
 /// Asks for the status now and then, because the run can end although no host of this machine
@@ -426,6 +432,16 @@ mod tests {
     use spareline_coordinator::status::{CoordinatorRole, CoordinatorStatus};
 
     use super::*;
+
+    #[test]
+    fn a_follower_s_later_step_shows_that_a_hold_has_ended() {
+        let at = |step| Status { step: spareline_protocol::Step(step), ..Status::default() };
+        let mut at_rest = Some(at(15));
+        for (step, is_at_rest) in [(0, true), (15, true), (16, false), (15, false)] {
+            follow_rest(&mut at_rest, &at(step));
+            assert_eq!(at_rest.is_some(), is_at_rest);
+        }
+    }
 
     #[test]
     fn restarted_hosts_get_the_address_of_a_coordinator_that_has_moved() {
