@@ -26,12 +26,8 @@ def test_faults_do_not_change_the_weights(cluster: Cluster, mode: str, script: s
     strike_and_compare(cluster, mode, script, "kill blackout")
 
 
-NO_SKIP = pytest.RaisesExc(AssertionError, match="a batch was skipped")
-BATCHES_7 = pytest.mark.xfail(reason="9c8-batches-7", raises=NO_SKIP, strict=False)
-
-
 @MODES
-@pytest.mark.parametrize("flaw", ["bad", pytest.param("fatal", marks=BATCHES_7)])
+@pytest.mark.parametrize("flaw", ["bad", "fatal"])
 def test_an_absent_groups_bad_batch_is_the_only_one_skipped(cluster: Cluster, mode: str, flaw: str):
     # Batch 150 of group 2 has that sample.
     twins = Twins(cluster, mode, f"function --bad={(sample := 3 * (6 * 6 + 144 * 8) + 16)}")

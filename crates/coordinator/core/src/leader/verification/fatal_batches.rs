@@ -134,6 +134,22 @@ struct VainTries {
 }
 
 impl Fatal {
+    /// The groups that may try this batch of the `owner` next. Those that have failed go on, unless only
+    /// another can rule out their machine.
+    fn takers(&self, run_state: &RunState, owner: GroupId) -> GroupSet {
+        let all = run_state.spec().group_ids();
+        if self.groups.len() == 1 {
+            return all.collect();
+        }
+        let is_clear = |&group: &GroupId| {
+            let mut hosts = run_state.assignments().members(group).iter().flatten();
+            hosts.all(|&it| !self.suspects(run_state, it))
+        };
+        let clear = GroupSet::from_iter(all.filter(is_clear));
+        let needs_other = self.recurs && clear.iter().any(|it| it != owner);
+        if needs_other { clear.iter().chain([owner]).collect() } else { self.groups.clone() }
+    }
+
     /// Whether this host, or its machine, has taken part in every failure.
     fn suspects(&self, run_state: &RunState, host: HostId) -> bool {
         match is_one_machine(run_state) {
@@ -377,10 +393,7 @@ impl FatalBatches {
                 Failure::Kill => false,
             };
         if failure != Failure::Hang && (failure != Failure::Kill || is_no_chance) {
-            // One other group must try it, to rule out the machine.
-            let all = || run_state.spec().group_ids().collect();
-            let takers = Some(fatal.groups.clone()).filter(|it| it.len() > 1);
-            self.to_withhold.insert(of, takers.unwrap_or_else(all));
+            self.to_withhold.insert(of, fatal.takers(run_state, group));
         }
     }
 
