@@ -299,6 +299,7 @@ class Done:
             stop_asked_in: int | None,
             samples: int = 0,
             divisor: float = 1.0,
+            is_last_batch: bool = False,
         ) -> None: ...
 
     class Raised(Done): ...

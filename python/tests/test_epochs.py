@@ -49,7 +49,7 @@ if run.is_main:
 
 @pytest.mark.parametrize(
     ("source", "groups", "lost_in"),
-    [("loader", 2, 15), ("stream", 2, 25), ("stream", 4, 20), ("uneven", 2, 37)],
+    [("loader", 2, 15), ("stream", 2, 25), ("stream", 2, 37), ("stream", 4, 20), ("uneven", 2, 37)],
 )
 def test_a_kill_leaves_no_sample_untrained(
     cluster: Cluster, source: str, groups: int, lost_in: int
@@ -59,9 +59,19 @@ def test_a_kill_leaves_no_sample_untrained(
     cluster.launch(flags, script, cluster.out, source, str(lost_in))
     cluster.finish()
     assert (cluster.out / "killed").exists()
-    assert source != "loader" or max(cluster.commits()) == 40
+    # Only an absent group may know that its shard is the shortest.
+    assert source == "uneven" or max(cluster.commits()) == 80 // groups
     assert json.loads((cluster.out / "seen").read_text()) == [2] * 80
     cluster.command("audit", cluster.dir)
+
+
+def test_a_stream_whose_first_batch_is_bad_finishes(cluster: Cluster):
+    """The pass that finds the end has that batch once more."""
+    spoiled = SCRIPT.replace("model(samples).sum()", "(model(samples).sum() / samples.all())")
+    (script := cluster.out / "script.py").write_text(spoiled.replace("epochs=2", "epochs=1"))
+    cluster.launch("--groups 2 --min-groups 2 --coordinators 1", script, cluster.out, "stream", "0")
+    cluster.finish()
+    assert json.loads((cluster.out / "seen").read_text()) == [0, 0] + [1] * 78
 
 
 @pytest.mark.parametrize("is_cycle", [False, True])

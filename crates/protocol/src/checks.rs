@@ -195,11 +195,18 @@ pub struct Passes {
     /// The parts for which a stream had ended, so that their passes had other batches. A job with more
     /// epochs would get other gradients.
     pub past_end: Vec<GroupId>,
+    /// The parts that had the last batch of a stream.
+    pub at_end: Vec<GroupId>,
     /// The loss of each pass that has one, by the group whose batch it was. NaN counts as infinite.
     pub losses: Vec<(GroupId, f32)>,
 }
 
 impl Passes {
+    /// Whether some part was at the end of a stream, or past it.
+    pub fn has_met_end(&self) -> bool {
+        !(self.past_end.is_empty() && self.at_end.is_empty())
+    }
+
     /// The outcome of the pass on this group's batch that goes into the sum.
     pub fn own_outcome(&self, of: GroupId) -> Option<PassOutcome> {
         self.own.iter().find(|(group, _)| *group == of).map(|&(_, outcome)| outcome)

@@ -91,6 +91,9 @@ class DataSearch:
                         left = _DEPTH if isinstance(first, Dataset) else depth - 1
                         self._left.append((inner, first, left))
 
+    def has_found(self, value: object) -> bool:
+        return id(value) in self._seen
+
     def _inside(self, value: Any) -> Iterator[tuple[str, Read]]:
         if isinstance(value, type | ModuleType | logging.Logger):
             return

@@ -102,7 +102,7 @@ class Stream:
             source = DataLoader(source, batch_size=None)
         if not (is_streaming_loader(source) or callable(source)):
             raise refusal(f"Spareline cannot split a {type(source).__name__}", USE_A_FACTORY)
-        self._source = source
+        self.source = source
         self.epochs = epochs
         self.uncopied: list[object] = []
         self._would_repeat = False
@@ -115,14 +115,14 @@ class Stream:
 
     @property
     def is_split_by_spareline(self) -> bool:
-        return isinstance(self._source, DataLoader)
+        return isinstance(self.source, DataLoader)
 
     def open(self, shard: StreamShard, lasting: object = None) -> OpenLoader:
         loader: Any
-        if isinstance(self._source, DataLoader):
-            loader, has_all_shards = _split(self._source, shard, lasting, self.uncopied)
+        if isinstance(self.source, DataLoader):
+            loader, has_all_shards = _split(self.source, shard, lasting, self.uncopied)
         else:
-            loader, has_all_shards = self._source(shard), False
+            loader, has_all_shards = self.source(shard), False
         if not getattr(loader, "in_order", True):
             raise refusal(
                 "the loader has in_order=False, so its batches cannot be read again in that order",
@@ -141,7 +141,7 @@ class Stream:
     @cached_property
     def _may_keep_a_seek(self) -> bool:
         """Whether the dataset begins at a loaded state more than once, and so in later epochs."""
-        template: Any = self._source
+        template: Any = self.source
         first, second = (_deep_copy(template.dataset, self.uncopied) for _ in range(2))
         _first_samples(first)
         second.load_state_dict(first.state_dict())
@@ -152,7 +152,7 @@ class Stream:
 
         One that may be endless is refused only if its first epoch ends.
         """
-        loader: Any = self._source
+        loader: Any = self.source
         if self.epochs == 1 or not getattr(loader, "persistent_workers", False):
             return
         if hasattr(loader.dataset, "set_epoch") or _is_stateful(loader.dataset):
@@ -168,7 +168,7 @@ class Stream:
             self.check_next_epoch()
 
     def check_next_epoch(self) -> None:
-        loader: Any = self._source
+        loader: Any = self.source
         if self._would_repeat:
             raise refusal(
                 f"the {type(loader.dataset).__name__} gives other samples when it is read again, "

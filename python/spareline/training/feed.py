@@ -12,7 +12,7 @@ from torch.utils.data import DataLoader, IterableDataset
 
 from spareline import job, launcher, world
 from spareline._native import Done, SparelineError, Task
-from spareline.checks.data_values import DataWatch
+from spareline.checks.data_values import DataSearch, DataWatch
 from spareline.data import lending, outage, resume_points, returning
 from spareline.data.batch import BatchId
 from spareline.data.loader import (
@@ -102,6 +102,7 @@ class Feed:
         self.source, trainer.seed.source, self._is_open = source, source, True
         if isinstance(source, StreamSource):
             self.stream = source
+            source.reads_ahead = source.is_finite and not _reads_state(data, trainer)
             summed_bytes = trainer.gradients.bucketing.summed_bytes
             trainer.floats.of_stream = resume_points.floats_for(summed_bytes)
         elif isinstance(source, BatchFunction):
@@ -227,6 +228,11 @@ class Feed:
     def load_again(self, batch_id: BatchId) -> Pass | None:
         batch = self._load(batch_id)
         return Pass(batch, self.source.show(batch_id), batch_id) if self.failure is None else None
+
+    @property
+    def has_last_batch(self) -> bool:
+        """Whether the stream ends with the batch of the latest pass."""
+        return self.stream is not None and self.stream.is_last(self._pieces[0].batch_id)
 
     def floats_for_stream(self) -> Tensor | None:
         """The resume points that travel with the latest pass's gradient."""
@@ -456,3 +462,9 @@ class Feed:
             line += f", {steps} steps in all{epochs}"
         with suppress(OSError):  # The log's disk may be full.
             print(f"{line}\n", end="", flush=True)
+
+
+def _reads_state(data: Data, trainer: Trainer) -> bool:
+    """Whether a stream holds or names what updates change, and so must be read after each."""
+    search = DataSearch({"stream": data.source if isinstance(data, Stream) else data})
+    return any(map(search.has_found, _updated_objects(trainer)))

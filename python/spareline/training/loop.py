@@ -329,7 +329,13 @@ class Loop:
         extras = (result.loss or 0.0, result.buffers_norm) if checks.have_extras_repeated else None
         summary = *result.summary, extras, extras_may_differ, checks.may_be_noisy
         done = Done.Computed(
-            summary, result.digest, result.loss, feed.ended_in, feed.samples, result.divisor
+            summary,
+            result.digest,
+            result.loss,
+            feed.ended_in,
+            feed.samples,
+            result.divisor,
+            feed.has_last_batch,
         )
         checks.before_answer(done, self.position.step)
         self.position.may_hold_garbage = False

@@ -203,6 +203,7 @@ impl Trainer {
             digest: found.digest,
             loss: found.loss,
             stop_asked_in: None,
+            is_last_batch: false,
         }
     }
 

@@ -95,7 +95,7 @@ impl Reporter {
         let is_ordinary = |it: &Passes| {
             let is_own = |&(of, _): &_| view.slot().is_some_and(|slot| slot.group == of);
             it.checks.is_empty()
-                && it.past_end.is_empty()
+                && !it.has_met_end()
                 && !it.has_failed()
                 && it.own.iter().all(is_own)
         };

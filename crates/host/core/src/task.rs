@@ -136,6 +136,8 @@ pub enum Done {
         /// The latest step during which the script asked that training end. The run then finishes
         /// without the step of this gradient, unless the request is an outdated one.
         stop_asked_in: Option<Step>,
+        /// Whether the batch is known to be the last of its stream.
+        is_last_batch: bool,
     },
     /// Loading or computing the batch raised an exception. The other ranks were not left waiting.
     Raised,

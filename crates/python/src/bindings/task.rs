@@ -131,7 +131,7 @@ pub enum Done {
         digest: u64,
     },
     Rendezvous {},
-    #[pyo3(constructor = (summary, digest, loss, stop_asked_in, samples = 0, divisor = 1.0))]
+    #[pyo3(constructor = (summary, digest, loss, stop_asked_in, samples = 0, divisor = 1.0, is_last_batch = false))]
     Computed {
         /// The squared norm, the sum and the hash of the gradient, `extras_hash`, `extras`,
         /// `extras_may_differ` and `may_be_noisy`.
@@ -142,6 +142,7 @@ pub enum Done {
         samples: u64,
         /// What `loss` has been divided by, unless that is 0.
         divisor: f32,
+        is_last_batch: bool,
     },
     Raised {},
     SourceDown {},
@@ -413,7 +414,15 @@ impl From<Done> for host::Done {
             Done::Changed {} => Self::Changed,
             Done::Digest { digest } => Self::Digest(Digest(digest)),
             Done::Rendezvous {} => Self::Rendezvous { after: Duration::ZERO },
-            Done::Computed { summary, digest, loss, stop_asked_in, samples, divisor } => {
+            Done::Computed {
+                summary,
+                digest,
+                loss,
+                stop_asked_in,
+                samples,
+                divisor,
+                is_last_batch,
+            } => {
                 let (norm_squared, sum, hash, extras_hash, extras, extras_may_differ, may_be_noisy) =
                     summary;
                 let stop_asked_in = stop_asked_in.map(protocol::Step);
@@ -433,6 +442,7 @@ impl From<Done> for host::Done {
                     digest: Digest(digest),
                     loss: loss.map(|it| if divisor == 0.0 { it } else { it * divisor }),
                     stop_asked_in,
+                    is_last_batch,
                 }
             }
             Done::Raised {} => Self::Raised,

@@ -46,6 +46,7 @@ impl Trainer {
                 digest: self.state,
                 loss: None,
                 stop_asked_in: None,
+                is_last_batch: false,
             },
             // A stub has no network of its own, so its group falls back to a resync.
             Task::Connect(_) | Task::Send { .. } | Task::Receive(_) => Done::Failed,

@@ -633,6 +633,7 @@ impl World {
             digest: slice.digest(),
             loss: Some(if is_spike { 1e3 } else { 1.0 }),
             stop_asked_in,
+            is_last_batch: false,
         }
     }
 

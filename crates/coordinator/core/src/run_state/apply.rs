@@ -497,6 +497,10 @@ impl RunState {
                 self.note_end_of_stream(parts);
                 self.reviews.retry += 1;
             }
+            Review::LastOfStream(parts) => {
+                self.note_last_of_stream(parts);
+                self.reviews.retry += 1;
+            }
             Review::Skip(skips) => {
                 self.skip_parts(skips, out);
                 (self.reviews.retry, self.reviews.back_offs) = (self.reviews.retry + 1, 0);

@@ -8,14 +8,19 @@
 //!   groups. They begin as late as two passes in each group allow. Until then a fault costs what it does
 //!   in any elastic run.
 //! - **A stream** is slow to seek in, so a group that is back makes up one batch of its own in each step.
-//! - **A stream's end** is not known before a group meets it. What is missing then takes further steps.
+//! - **A stream's end** shows when a host finds no batch after the one that it computes. That step begins
+//!   anew, with all that is missing. Only what does not fit into the hosts' memory takes further steps.
 
-use spareline_protocol::{GlobalBatch, GroupId, GroupSet, RestoreId, Step};
+use spareline_protocol::{GlobalBatch, GroupId, GroupSet, Rank, RestoreId, Step};
 
 use super::{
     RunState,
     catch_up::{CatchUp, MadeUp, first_share},
 };
+
+/// Each gradient of a step waits in its host's memory, and has an entry in its reports.
+const WAITING_BYTES_MAX: u64 = 8 << 30;
+const PASSES_MAX: u64 = 256;
 
 impl RunState {
     /// See [`spareline_protocol::Settings::counts_epochs`].
@@ -50,6 +55,23 @@ impl RunState {
         let end = self.batch_in(part).1.min(self.catch_up.stream_length.unwrap_or(u64::MAX));
         let is_behind = |it| self.next_batch(it) < end;
         self.catches_up() && self.reads_a_stream() && self.spec.group_ids().any(is_behind)
+    }
+
+    /// Whether the step would leave some group behind, now that this part is known to end its stream.
+    pub fn is_behind_last_of_stream(&self, part: GroupId) -> bool {
+        let (length, batches) = (self.batch_in(part).1 + 1, self.step_batches());
+        let is_behind = |group| {
+            let further = self.made_up().iter().filter(|it| it.of == group).count() as u64;
+            self.next_batch(group) + u64::from(batches.contains(group)) + further < length
+        };
+        self.catches_up()
+            && self.catch_up.stream_length.is_none_or(|known| length < known)
+            && self.spec.group_ids().any(is_behind)
+    }
+
+    /// Call this before all passes start over.
+    pub(super) fn note_last_of_stream(&mut self, parts: &GroupSet) {
+        self.catch_up.stream_length = parts.iter().map(|it| self.batch_in(it).1 + 1).min();
     }
 
     /// Call this before all passes start over. A batch that is made up early can wait for its turn.
@@ -140,7 +162,10 @@ impl RunState {
             let left = |it| length.saturating_sub(self.next_batch(it));
             let left = Vec::from_iter(self.spec.group_ids().map(left));
             let total: u64 = left.iter().sum();
-            return (total > 0).then(|| (left, (total / groups).clamp(1, steps.unwrap_or(total))));
+            let planned = length.saturating_sub(self.steps.steps_with_batches(self.position));
+            let needed =
+                planned.min(total / groups).max(total.div_ceil(self.batches_in_step_max()));
+            return (total > 0).then(|| (left, needed.min(steps.unwrap_or(total))));
         }
         // No fault may change the batches of a step whose global batch is constant.
         let working = if self.is_elastic() { self.participants.len() as u64 } else { groups };
@@ -151,14 +176,15 @@ impl RunState {
         is_due.then(|| (missed.iter().map(|it| it + steps).collect(), steps))
     }
 
+    fn batches_in_step_max(&self) -> u64 {
+        let bytes = self.settings(Rank(0)).map_or(1, |it| it.sum_bytes.max(1));
+        (WAITING_BYTES_MAX / bytes).clamp(2, PASSES_MAX) * self.participants.len().max(1) as u64
+    }
+
     /// For each group, by how many batches it is behind a run without faults and resizes. A resize
     /// deals out what is missing, like all other batches.
     fn missed_batches(&self) -> Vec<u64> {
         let used = || self.spec.group_ids().map(|it| self.used_batches_of(it));
-        if self.last_step().is_none() {
-            let most = used().max().unwrap_or(0);
-            return used().map(|it| most - it).collect();
-        }
         let (mut resized_at, mut before) = (0, vec![0; self.spec.groups as usize]);
         if let Some((after, reached)) = self.plan.resizes.latest(self.position.next()) {
             resized_at = self.steps.steps_with_batches(after);

@@ -67,6 +67,8 @@ pub enum Review {
     EndOfStream(GroupSet),
     /// Every pass is made again at once, to show whether other batches work while one ends processes.
     Again,
+    /// These parts have the last batches of a stream, but some group is still behind. The step begins anew.
+    LastOfStream(GroupSet),
 }
 
 /// What some hosts made of a disputed batch in one try at the step.

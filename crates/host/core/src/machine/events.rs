@@ -503,7 +503,7 @@ impl Host {
 
             (
                 Job::Compute(_, group, purpose),
-                Done::Computed { gradient, summary, digest, loss, stop_asked_in },
+                Done::Computed { gradient, summary, digest, loss, stop_asked_in, is_last_batch },
             ) => {
                 if !self.slice.has_digest(digest) {
                     return Err(Discard::CorruptAfterCompute);
@@ -516,6 +516,9 @@ impl Host {
                     };
                     assert!(self.slice.layout().is_some_and(fits), "a gradient fits its layout");
                     self.step.on_computed(group, gradient, loss, stop_asked_in);
+                }
+                if purpose == Purpose::Train {
+                    self.step.on_place_in_stream(group, stop_asked_in, is_last_batch);
                 }
             }
             (Job::Compute(_, group, purpose), Done::Raised) => {

@@ -170,6 +170,7 @@ impl Fixture {
             digest: DIGEST,
             loss: None,
             stop_asked_in: None,
+            is_last_batch: false,
         };
         assert!(matches!(self.answer(done), Task::Compute { .. }));
     }

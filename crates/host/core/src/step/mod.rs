@@ -227,8 +227,20 @@ impl CurrentStep {
         if let Some(gradients) = &mut self.gradients {
             gradients.add(group, gradient, loss);
             gradients.stop_asked_in = gradients.stop_asked_in.max(stop_asked_in);
+        }
+    }
+
+    /// Notes whether the pass has had a stream's last batch or has found none, whatever its gradient.
+    pub fn on_place_in_stream(
+        &mut self,
+        group: GroupId,
+        stop_asked_in: Option<Step>,
+        is_last_batch: bool,
+    ) {
+        if let Some(gradients) = &mut self.gradients {
             let is_past_end = stop_asked_in == Some(gradients.passes.id.step);
             gradients.passes.past_end.extend(is_past_end.then_some(group));
+            gradients.passes.at_end.extend(is_last_batch.then_some(group));
         }
     }
 
@@ -319,11 +331,9 @@ impl CurrentStep {
         let attempt = self.attempt.as_mut().filter(|it| it.stage() == Stage::Reduced)?;
         let (gradients, (generation, step)) = (self.gradients.as_ref()?, attempt.round);
         let took = gradients.took.unwrap_or_default();
-        // Only a report says which part was past the end of a stream, so the leader must wait for that.
-        let own = gradients
-            .passes
-            .own_outcome(slot.group)
-            .filter(|_| gradients.passes.past_end.is_empty());
+        // Only a report says which part has met the end of a stream, so the leader must wait for that.
+        let own =
+            gradients.passes.own_outcome(slot.group).filter(|_| !gradients.passes.has_met_end());
         let vote = Vote {
             generation,
             step,

@@ -201,10 +201,10 @@ impl Member {
 
 /// Whether a vote would say all of this that a step without a review needs.
 fn is_ordinary(passes: &Passes) -> bool {
-    let Passes { id: _, losses: _, own, checks, awaiting_data, past_end } = passes;
+    let Passes { id: _, losses: _, own, checks, awaiting_data, past_end: _, at_end: _ } = passes;
     own.len() == 1
         && !passes.has_failed()
         && checks.is_empty()
         && awaiting_data.is_empty()
-        && past_end.is_empty()
+        && !passes.has_met_end()
 }

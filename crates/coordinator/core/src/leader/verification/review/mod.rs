@@ -26,6 +26,7 @@ mod repeats;
 mod replayed;
 mod results;
 mod sampling;
+mod stream_end;
 mod trial;
 mod verdict;
 
@@ -90,8 +91,19 @@ pub(crate) fn review(view: View, step: &StepResults) -> Need {
     if view.run_state.is_repeating_passes() {
         return Need::Entry(Box::new(logged::judge(view)));
     }
-    if let Some(entry) = end_of_stream(view, step).or_else(|| trial::end_after_failure(view, step))
-    {
+    if let Some(review) = stream_end::make_up(view, step) {
+        return Need::Entry(Box::new(entry(view, review, &[])));
+    }
+    match review_batches(view, step) {
+        Need::Time | Need::Entry(_) if stream_end::has_failed_past_end(view, step) => {
+            Need::Entry(Box::new(Entry::Finish(view.run_state.position())))
+        }
+        need => need,
+    }
+}
+
+fn review_batches(view: View, step: &StepResults) -> Need {
+    if let Some(entry) = trial::end_after_failure(view, step) {
         return Need::Entry(Box::new(entry));
     }
     let faults = [replayed::faults(view, step), lone::faults(view, step)].concat();
@@ -124,17 +136,6 @@ pub(crate) fn review(view: View, step: &StepResults) -> Need {
         membership.tried = verdicts.tried();
     }
     Need::Entry(Box::new(entry))
-}
-
-/// Keeps a stream's end from ending the run, while some group has yet to get that far.
-fn end_of_stream(view: View, step: &StepResults) -> Option<Entry> {
-    let has_ended = |batch: &&Batch| {
-        let mut passes = view.members(batch.own().by).filter_map(|host| view.passes(host));
-        view.run_state.is_behind_end_of_stream(batch.part.group)
-            && passes.any(|it| it.past_end.contains(&batch.part.group))
-    };
-    let parts = GroupSet::from_iter(step.batches.iter().filter(has_ended).map(|it| it.part.group));
-    (!parts.is_empty()).then(|| entry(view, Review::EndOfStream(parts), &[]))
 }
 
 /// Starts the checks of a step without the groups that are late with their own batches. A group
