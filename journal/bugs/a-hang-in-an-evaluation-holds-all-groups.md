@@ -11,7 +11,7 @@ After `late_max_s` of silence the group is left behind, and its process goes on.
 
 **Still open.** Under Hugging Face and Lightning the main group declares `user_code_s` for its saves and its hooks. Their evaluations have [a fix of their own](a-trainers-evaluation-holds-all-groups.md).
 
-**Tests.** `python/tests/test_hangs.py`, the detector's `a_checker_that_the_step_can_do_without_gets_little_time_to_load`, and for what is open `test_a_hang_in_a_trainers_save_is_left_behind`.
+**Tests.** `python/tests/test_hangs.py`, the detector's `a_checker_that_the_step_can_do_without_gets_little_time_to_load`, and `test_a_hang_in_the_repeat_of_an_evaluation_is_left_behind`.
 
 **Cost.** An evaluation that waits for another process for over 20 s, and has not declared that, costs its group a resync. If the run ends before it does, it is killed after a minute without work.
 One that hangs in a loop which prints or keeps the CPU busy may look alive, and is then waited for as before.

@@ -13,7 +13,7 @@ We did not make every stop wait for absent hosts. A run without hosts is stopped
 Nor does a launcher hold back its stop, because `spareline stop` does not go through one.
 
 **Tests.** `a_stop_saves_with_the_hosts_that_are_still_starting` was the expected failure. The simulator has no launchers, so the test now sends their command. It also has a restore under way, a change of leader and hosts that never come.
-`test_a_stop_waits_for_the_hosts_that_a_launcher_is_starting` has real launchers. `a_stop_does_not_wait_for_hosts_that_nobody_starts_or_that_it_does_not_need` guards the quick stop.
+`test_a_stop_waits_for_the_hosts_that_a_launcher_is_starting` has real launchers. `a_stop_does_not_wait_for_absent_hosts_if_it_is_hurried_or_does_not_need_them` guards the quick stop.
 
 **Cost.** A new command, from a launcher that is starting hosts. A stop of a job whose script cannot start takes `final_save_s`. A new leader waits two polls, which is 2 s for up to 500 slots, for the launchers to speak, and their word lasts `outage_s` longer.
 Hosts without a launcher are still not waited for, and neither are those that need over `final_save_s` to start.

@@ -20,7 +20,7 @@ No check can close that, since a pause may follow any check, and a paused proces
 A process that wakes may also begin a pass that was called off (saves-f2). It could look before it begins, but a late batch is deliberately run and kept in that case, and we have not tried to change that.
 
 **Tests.** `test_a_silent_evaluation_is_left_behind_and_costs_no_save` and `test_the_next_main_process_finishes_an_evaluation`. `test_a_kill_at_any_moment_of_a_save` has one more assertion, and all its former ones.
-For what is open, `test_a_hang_in_a_trainers_save_is_left_behind` is the former expected failure under another name. The others are `test_a_hang_in_the_repeat_of_an_evaluation_is_left_behind` and `test_a_pass_that_was_called_off_is_not_begun`.
+`test_a_hang_in_the_repeat_of_an_evaluation_is_left_behind` has replaced the former expected failure. The others are `test_a_hang_in_the_repeat_of_an_evaluation_is_left_behind` and `test_a_pass_that_was_called_off_is_not_begun`.
 
 **Cost.** Each evaluation writes one more file with an fsync, and each change of the main group reads a header. An evaluation that is silent for 20 s without declaring it runs twice, and costs its group a resync.
 A kill in an evaluation is made up for too, for which the run waits. So an evaluation that crashes its process now ends two, once, and with only two groups that forces a restore. An exception removes the note, and costs one as before.

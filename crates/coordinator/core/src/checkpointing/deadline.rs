@@ -10,13 +10,6 @@ use super::{CheckpointManager, ClusterView};
 /// A short `boot_wait_s` must not make an ordinary save overdue.
 const FINAL_SAVES: u32 = 5;
 
-#[derive(Default)]
-pub(super) struct Deadline {
-    /// When and at which step a save fell due, unless one has completed since.
-    pub due_since: Option<(Now, Step)>,
-    is_copying: bool,
-}
-
 impl CheckpointManager {
     pub(super) fn check_deadline(&mut self, now: Now, cluster: &ClusterView) {
         let (every, timeouts) = (cluster.spec.checkpoint_every_steps, cluster.timeouts());

@@ -86,7 +86,7 @@ pub struct CheckpointManager {
     /// if a restore has put the run behind an earlier request.
     wanted: BTreeSet<Step>,
     saves_overtaken: u32,
-    deadline: deadline::Deadline,
+    deadline: Deadline,
     /// Since when saves have wanted a second copy in vain, and no host has made any.
     lacks_copies_since: Option<Now>,
     /// When a paused run may try to save again. A run that trains tries again at its next step.
@@ -137,6 +137,13 @@ pub struct CheckpointManager {
 struct Unreported {
     since: Now,
     last_asked: Now,
+}
+
+#[derive(Default)]
+struct Deadline {
+    /// When and at which step a save fell due, unless one has completed since.
+    due_since: Option<(Now, Step)>,
+    is_copying: bool,
 }
 
 impl CheckpointManager {
