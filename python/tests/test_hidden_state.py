@@ -590,7 +590,7 @@ def test_a_gpu_claims_exact_kernels_only_in_deterministic_mode(case: str, monkey
 
     def note_claim(host, done):
         if isinstance(done, Done.Computed):
-            may_be_noisy.append(done.summary[-2:])
+            may_be_noisy.append(done.summary[-1])
         answer(host, done)
 
     class OnGpu(Stepped):
@@ -606,17 +606,16 @@ def test_a_gpu_claims_exact_kernels_only_in_deterministic_mode(case: str, monkey
             OnGpu().train(2)
     finally:
         torch.use_deterministic_algorithms(False)
-    # Only noise that it has seen makes it ask for the backend's all-reduce.
-    assert may_be_noisy[-2:] == [(case == "custom-kernel", case != "enforced")] * 2
+    assert may_be_noisy[-2:] == [case != "enforced"] * 2
 
 
-def test_a_noisy_cpu_does_not_ask_for_gloos_slower_all_reduce(monkeypatch):
+def test_a_noisy_cpu_claims_no_exact_kernels(monkeypatch):
     answer, claims, rounding = _Host.answer, [], itertools.cycle([1, 1 + 2**-10])
     spareline.host_local("claims", "rounding")
 
     def note_claim(host, done):
         if isinstance(done, Done.Computed):
-            claims.append(done.summary[-2:])
+            claims.append(done.summary[-1])
         answer(host, done)
 
     class Noisy(Stepped):
@@ -625,7 +624,7 @@ def test_a_noisy_cpu_does_not_ask_for_gloos_slower_all_reduce(monkeypatch):
 
     monkeypatch.setattr(_Host, "answer", note_claim)
     Noisy().train(2)
-    assert claims[-2:] == [(False, True)] * 2
+    assert claims[-2:] == [True] * 2
 
 
 @pytest.mark.parametrize("clock", [None, time.perf_counter, lambda: int(time.time() / 60)])
@@ -635,7 +634,7 @@ def test_a_timer_in_stats_is_reported_but_widens_no_tolerance(clock, monkeypatch
 
     def note_claim(host, done):
         if isinstance(done, Done.Computed):
-            claims.append(done.summary[-3:])
+            claims.append(done.summary[-2:])
             # Machines are compared by their loss and buffers only if the warm-up has repeated all.
             assert clock or done.summary[4][0] == pytest.approx(done.loss or 0)
             assert clock is not time.perf_counter or done.summary[4] is None
@@ -648,7 +647,7 @@ def test_a_timer_in_stats_is_reported_but_widens_no_tolerance(clock, monkeypatch
     monkeypatch.setattr(_Host, "answer", note_claim)
     monkeypatch.setattr(spareline.Run, "step", step_with_stats)
     Stepped().train(2)
-    assert claims[-2:] == [(clock is not None, False, False)] * 2
+    assert claims[-2:] == [(clock is not None, False)] * 2
 
 
 @pytest.mark.parametrize(("size", "share_of_passes"), [(1e-3, 1), (0.5, 1), (0.5, 0.3)])

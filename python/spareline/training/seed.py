@@ -51,7 +51,8 @@ class Seed:
         self.restore()
         if size := slot and slot.first_batch_size:
             self._state.take_first_batch_size(size)
-        self._state.follow(history.versions[0])
+        if history.versions != [self._state.settings]:
+            self._state.follow(history.versions[0])
         if len(history.versions) > 1:
             self._state.extras.reset(self._state.settings.initial)
 
