@@ -513,10 +513,51 @@ for edit in "", "", "SCALE = 22":
         os._exit(0)
     print(bool(os.wait()[1]), flush=True)
 """)
-    launch = {"LAUNCHED_AT": "1", "MACHINE": "m", "REPORTS": str(tmp_path / "reports")}
-    env = os.environ | {f"SPARELINE_{key}": it for key, it in launch.items()}
-    done = subprocess.run(
-        [sys.executable, "train.py"], cwd=tmp_path, env=env, capture_output=True, text=True
-    )
+    done = run_as_launched(tmp_path)
     assert done.stdout.split() == ["False", "False", "True"], done.stderr
     assert "is not the same as when this job began" in done.stderr
+
+
+def run_as_launched(folder: Path) -> subprocess.CompletedProcess[str]:
+    launch = {"LAUNCHED_AT": "1", "MACHINE": "m", "REPORTS": str(folder / "reports")}
+    env = os.environ | {f"SPARELINE_{key}": it for key, it in launch.items()}
+    command = [sys.executable, "train.py"]
+    return subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize(
+    ("load", "in_set_up"),
+    [("exec(open('kernel.py').read())", True), ("reload(__import__('kernel'))", False)],
+)
+def test_a_file_that_the_script_generates_is_no_edit(tmp_path, load: str, in_set_up: bool):
+    (tmp_path / "kernel.py").write_text("LENGTH = 0")
+    (tmp_path / "train.py").write_text(f"""
+from importlib import reload
+from pathlib import Path
+from spareline import job
+
+def generate(length):
+    Path("kernel.py").write_text("LENGTH = " + length)
+    {load}
+
+if {in_set_up}:
+    generate("1")
+job.describe(), job.note_warm()
+later = job.LaterLoads()
+for length in "22", "333", None:
+    later.begin_batch()
+    length and generate(length)
+    later.refuse_edits()
+""")
+    assert (done := run_as_launched(tmp_path)).returncode == 0, done.stderr
+
+
+def test_a_script_without_exec_gets_no_audit_hook(tmp_path):
+    (tmp_path / "train.py").write_text("""
+import sys
+sys.addaudithook = print
+from spareline import job
+job.describe()
+""")
+    done = run_as_launched(tmp_path)
+    assert (done.returncode, done.stdout) == (0, ""), done.stderr
