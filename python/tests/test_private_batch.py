@@ -577,3 +577,12 @@ def test_an_object_that_the_script_has_named_stays_itself():
         assert batch[0] is SUMMARIZE and batch[1] is not kept[1]
     with pytest.raises(TypeError, match="identity"):
         pack(kept)
+
+
+def test_a_write_to_a_named_object_ends_with_its_pass(monkeypatch, tmp_path):
+    def prefixed(batch, _):
+        batch[0].name = f"> {batch[0].name}"
+        return [len(batch[0].name)] * 2
+
+    use_stub(monkeypatch, tmp_path)
+    assert train_on(lambda _: [SUMMARIZE, torch.randn(1)], prefixed) == [[11, 11]] * 4

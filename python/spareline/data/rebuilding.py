@@ -5,7 +5,8 @@ import inspect
 import operator
 import sys
 from collections import OrderedDict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from enum import Enum
 from types import MappingProxyType, ModuleType
 from typing import Any
@@ -15,12 +16,14 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.utils.data import Dataset
 
-from spareline.heuristics import unless_unreadable
+from spareline.heuristics import Check, unless_unreadable
 
 _IMMUTABLE = {type(None), bool, int, float, complex, str, bytes, object}
 _IMMUTABLE |= set(np.sctypeDict.values()) - {np.void}
 #: A batch may refer to these, but they are no part of it.
 _NOT_DATA = (type, ModuleType, Enum, nn.Module, nn.Parameter, Optimizer, Dataset)
+#: By identity, those that have stayed themselves in a batch.
+_symbols: dict[int, object] = {}
 
 
 def rebuilt(batch: Any, replace: Callable[[Any], Any]) -> Any:
@@ -100,7 +103,32 @@ class _Rebuilder:
 
 
 def _stays(value: object) -> bool:
-    return isinstance(value, _NOT_DATA) or inspect.isroutine(value) or is_symbol(value)
+    if isinstance(value, _NOT_DATA) or inspect.isroutine(value):
+        return True
+    if is_named := is_symbol(value):
+        _symbols[id(value)] = value
+    return is_named
+
+
+@contextmanager
+def symbols_preserved() -> Iterator[None]:
+    """Undoes what a pass writes to them. One may be a sample that a variable happens to name."""
+    before = [(it, _attributes(it)) for it in list(_symbols.values())]
+    yield
+    for symbol, old in before:
+        now = _attributes(symbol)
+        if now.keys() != old.keys() or any(now[name] is not old[name] for name in old):
+            for name in now.keys() - old.keys():
+                object.__delattr__(symbol, name)
+            for name, item in old.items():
+                object.__setattr__(symbol, name, item)
+            Check.BATCH_WRITES.warn(
+                f"the loop writes to a {type(symbol).__qualname__} of its batch, which is undone "
+                "at run.step(), so the dataset stays as it is",
+                "if a later step is to see the change, make it in Run(on_step=...)",
+            )
+        if not is_symbol(symbol):
+            del _symbols[id(symbol)]
 
 
 def is_symbol(value: object) -> bool:

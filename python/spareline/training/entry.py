@@ -15,6 +15,7 @@ import torch
 
 from spareline.checks.observer import Observer
 from spareline.data.batch import seed_everything
+from spareline.data.rebuilding import symbols_preserved
 from spareline.training.first_values import FirstValues
 from spareline.training.modes import Noted
 from spareline.training.position import Pass, Position
@@ -38,6 +39,8 @@ class Entry:
         self._began_with_autograd = True
         #: What lasts until `run.step`, and until the end of the body.
         self._in_pass, self._in_body = ExitStack(), ExitStack()
+        #: Undoes writes to what the batch shares with its source.
+        self._batch_writes = ExitStack()
 
     def begin(self, this: Pass, *, has_joined: bool, is_as_new: bool) -> None:
         """With `is_as_new`, the pass goes as a new process's first one does."""
@@ -56,9 +59,11 @@ class Entry:
         is_undone = is_real and not self._checks.may_switch_once()
         self._on_error = modes.note() if is_undone else None
         self._began_with_autograd = torch.is_grad_enabled()
+        self._batch_writes.enter_context(symbols_preserved())
         seed_everything(this.batch_id.seed if this.seed is None else this.seed)
 
     def end_pass(self) -> None:
+        self._batch_writes.close()
         if self._is_first_pass:
             self._is_first_pass, has_autograd = False, self._first_modes.has_autograd
             self._first_modes = self._modes.note()._replace(has_autograd=has_autograd)
@@ -78,5 +83,6 @@ class Entry:
         self._at_end = self._on_error = None
 
     def discard(self) -> None:
+        self._batch_writes.close()
         self._at_end = self._at_end or self._on_error
         self.end()
