@@ -1,5 +1,8 @@
 """Every process finds the same modules, tensors and optimizers in a script, or is refused."""
 
+import gc
+from unittest.mock import Mock
+
 import pytest
 import torch
 from torch import nn
@@ -259,7 +262,8 @@ def test_the_state_may_have_a_tensor_from_inference_mode(stub, kind: str):
 
 
 @pytest.mark.parametrize("keep", [lambda it: it, torch.Tensor.detach, lambda it: it[0]])
-def test_a_gradient_that_a_hook_keeps_for_a_log_stays_as_it_was(stub, keep):
+def test_a_gradient_that_a_hook_keeps_for_a_log_stays_as_it_was(stub, monkeypatch, keep):
+    monkeypatch.setattr(gc, "get_objects", search := Mock(wraps=gc.get_objects))
     optimizer, logged = torch.optim.SGD((model := nn.Linear(1, 1)).parameters()), []
     optimizer.register_step_pre_hook(lambda *_: logged.append(keep(model.bias.grad)))
     spareline.host_local("logged")
@@ -268,6 +272,22 @@ def test_a_gradient_that_a_hook_keeps_for_a_log_stays_as_it_was(stub, keep):
         (model.bias * run.current_step).backward()
         run.step()
     assert [it.item() for it in logged[-20:]] == list(range(1, 21))
+    assert sum(it.args not in [(0,), (1,)] for it in search.call_args_list) < 10
+
+
+def test_a_hook_may_keep_the_gradient_that_it_replaces(stub):
+    def clip(*_) -> None:
+        logged.append(model.bias.grad)
+        model.bias.grad = model.bias.grad.clamp(-1, 1)
+
+    optimizer, logged = torch.optim.SGD((model := nn.Linear(1, 1)).parameters()), []
+    optimizer.register_step_pre_hook(clip)
+    spareline.host_local("logged")
+    run = spareline.Run(model, optimizer)
+    for _ in run.batches(lambda _: torch.randn(1), steps=20):
+        (model.bias * run.current_step).backward()
+        run.step()
+    assert [it.item() for it in logged] == [1, *range(1, 21)]  # The first is the warm-up's.
 
 
 def test_a_loop_may_leave_out_the_backward_pass_of_its_first_batch(stub):

@@ -220,9 +220,10 @@ class WarmUp:
         watching = nullcontext() if sharding is None else sharding.trying_optimizers()
         with watching, gradients.averaged(total) as average:
             state.buffers.commit(average.carried)
-            with self._checks.trying_update(undo := ExitStack()):
+            with self._checks.trying_update(undo := ExitStack()), average.views.noting_kept():
                 trainer.update.try_optimizers()
         state.copy_out_of(set(gradients.storages()))
+        gradients.release_kept()
         self.optimizer_state = describe_state(trainer.setup.optimizers)
         trainer.seed.optimizer_keys = state_keys(trainer.setup.optimizers)
         state.refresh()
