@@ -301,7 +301,10 @@ def test_a_loop_may_leave_out_the_backward_pass_of_its_first_batch(stub):
     assert model.bias.item() == -2
 
 
-def test_dynamic_rope_follows_each_batchs_length_also_on_a_new_host(stub, monkeypatch, tmp_path):
+@pytest.mark.parametrize("lengths", [[4, 4, 16, 12] * 3, [16, 4, 24, 12] * 3])
+def test_dynamic_rope_follows_each_batchs_length_also_on_a_new_host(
+    stub, monkeypatch, tmp_path, lengths: list[int]
+):
     from transformers import LlamaConfig, LlamaModel
 
     def trained(steps: int) -> dict[str, torch.Tensor]:
@@ -309,13 +312,16 @@ def test_dynamic_rope_follows_each_batchs_length_also_on_a_new_host(stub, monkey
         model = LlamaModel(LlamaConfig(**sizes, **layers, rope_parameters=rope))
         run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
         for tokens in run.batches(lambda it: torch.randint(8, (2, lengths[it.batch])), steps=steps):
-            model(tokens)[0].sin().mean().backward()
+            (output := model(tokens)[0]).sin().mean().backward()
+            (new := LlamaModel(model.config)).load_state_dict(model.state_dict())
+            assert output.equal(new(tokens)[0])
             run.step()
         return model.state_dict()
 
     sizes = {"vocab_size": 8, "hidden_size": 8, "intermediate_size": 8}
     layers = {"num_hidden_layers": 1, "num_attention_heads": 1, "max_position_embeddings": 8}
-    rope, lengths = {"rope_type": "dynamic", "factor": 4.0, "rope_theta": 1e4}, [4, 4, 16, 12] * 3
+    rope = {"rope_type": "dynamic", "factor": 4.0, "rope_theta": 1e4}
+    spareline.host_local("new")
     trained(3)
     resumed = trained(5)
     use_stub(monkeypatch, tmp_path)

@@ -249,7 +249,7 @@ class WarmUp:
             state.buffers.add(path := f"spareline.buffers.{name}", *found)
             state.buffers.busy = [*state.buffers.busy, path]
         state.buffers.reset()
-        forget_lengths(state.constants, trainer.hooks)
+        forget_lengths(state, trainer.hooks)
         state.constants.check()
         floats.metrics = MetricsFormat.of_group(metrics, state.device)
         if unsaved or floats.metrics.floats or floats.of_stream:
