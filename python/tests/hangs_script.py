@@ -65,6 +65,9 @@ def evaluate(step: int) -> None:
         with run.evaluating():
             once()
             hang_until_released()
+    elif trouble == "endless" and step == 8:
+        with run.evaluating():
+            save_until_released()
     elif trouble == "sharded" and step == 8:
         with run.evaluating():
             if run.is_main:

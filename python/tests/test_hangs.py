@@ -79,6 +79,16 @@ def test_an_evaluation_that_makes_progress_or_has_declared_its_time_is_waited_fo
     assert not [it for it in cluster.status()["evictions"] if "user code" in it["reason"]]
 
 
+def test_a_sigterm_saves_although_an_evaluation_goes_on(cluster: Cluster):
+    launch(cluster, "--groups 2 --min-groups 2 --spares 0", "endless", FOREVER)
+    cluster.until("it was evaluating", (cluster.out / "struck").exists)
+    cluster.launcher.terminate()
+    cluster.until("it had saved", lambda: "stopped cleanly after step 8" in cluster.output())
+    (cluster.out / "released").touch()
+    cluster.launcher.wait(PATIENCE_S)
+    assert cluster.export()["weight"].item() == -8
+
+
 @pytest.mark.parametrize("trouble", ["saves", "saves-in-update"])
 def test_the_only_group_is_not_given_up_while_it_is_at_work(cluster: Cluster, trouble: str):
     launch(cluster, "--groups 1 --spares 1", trouble, 12, no_peers_s=5, outage_s=5)

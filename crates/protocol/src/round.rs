@@ -81,7 +81,9 @@ pub struct Round {
     /// Whether some host may follow the run without taking part, and so fetch the sum: a group is
     /// absent, or a replacement is preparing.
     pub has_standbys: bool,
-    /// Unlike the other fields, the last three may change during the round.
+    /// Whether a hold or a stop waits for this step.
+    pub is_awaited: bool,
+    /// Unlike the other fields, the last four may change during the round.
     pub transfer: Option<Transfer>,
 }
 

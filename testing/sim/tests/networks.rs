@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::Step;
+use spareline_protocol::{Command, Step};
 use spareline_sim::{Detail, Disk, Fault, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(60);
@@ -225,4 +225,24 @@ fn a_group_joins_one_that_has_always_been_alone_on_a_narrow_link() {
     assert_eq!(world.run_until(FOR_GOOD * 2, |it| it.committed() >= last), Ok(true));
     assert_eq!(world.run_state().unwrap().participants().len(), 2);
     assert!(!world.take_changes().iter().any(|it| matches!(it, Change::Fault { .. })));
+}
+
+#[test]
+fn a_hold_or_a_stop_does_not_wait_longer_for_a_group_that_joins_on_a_narrow_link() {
+    for command in [Command::Stop, Command::Hold { after: None }] {
+        let shape = Shape { ballast_bytes: 4_000_000, parameters: 1 << 30, ..Shape::plain(2, 1) };
+        let mut shape = Shape { spares_per_domain: 0, link_bytes_per_s: Some(10_000), ..shape };
+        shape.spec.min_groups = 1;
+        let mut world = World::new(shape, 0, Detail::Log);
+        let node = world.host_nodes().last().unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, LIMIT / 2);
+        let is_waiting = (0..100).any(|_| {
+            let step = world.committed();
+            world.run_until(Duration::from_secs(100), |it| it.committed() > step) == Ok(false)
+        });
+        assert!(is_waiting);
+        world.command(command);
+        let is_held = |it: &World| it.run_state().unwrap().is_held();
+        assert_eq!(world.run_until(Duration::from_secs(25), is_held), Ok(true));
+    }
 }

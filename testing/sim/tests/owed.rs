@@ -222,3 +222,17 @@ fn the_wait_for_the_owner_makes_no_group_look_slow() {
         assert_eq!(at_step(shape, 0, 30).counts().fences, 0);
     }
 }
+
+#[test]
+fn a_new_leader_counts_the_whole_of_an_evaluation() {
+    let mut world = evaluating(3, 1, |it| it.follow_up_time = Duration::from_secs(15));
+    assert_eq!(world.run_for(Duration::from_secs(10)), Ok(()));
+    let leader = world.leader().unwrap();
+    crash(&mut world, leader);
+    commit_within(&mut world, 29);
+    let evaluated = world.take_changes().into_iter().find_map(|it| match it {
+        Change::Committed { step: Step(11), evaluated, .. } => Some(evaluated.as_secs()),
+        _ => None,
+    });
+    assert!(matches!(evaluated, Some(14..=16)), "{evaluated:?}");
+}

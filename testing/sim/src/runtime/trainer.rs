@@ -52,8 +52,17 @@ fn is_same_call(one: &Task, other: &Task) -> bool {
         ) => (step, part, members.version) == (s, p, c.version),
         (Task::Exchange { roster: a, .. }, Task::Exchange { roster: b, .. }) => {
             // Only these fields may change during a round.
-            let Round { next_generation, has_standbys, transfer, owed, .. } = a.round.clone();
-            a.round == Round { next_generation, has_standbys, transfer, owed, ..b.round.clone() }
+            let Round { next_generation, has_standbys, is_awaited, transfer, owed, .. } =
+                a.round.clone();
+            a.round
+                == Round {
+                    next_generation,
+                    has_standbys,
+                    is_awaited,
+                    transfer,
+                    owed,
+                    ..b.round.clone()
+                }
         }
         (
             Task::Send { roster: a, .. } | Task::Receive(a),

@@ -98,12 +98,17 @@ impl Progress {
 }
 
 /// Whether the run should be training, and the step in flight shows no sign of finishing.
-pub fn is_stuck(status: &Status) -> bool {
+fn is_stuck(status: &Status) -> bool {
     // A skip begins the count of retries anew.
     let has_skipped = status.skipped.latest.last().is_some_and(|it| it.step > status.step);
     let slack_s = if has_skipped { 1.0 } else { STUCK_AFTER_S };
     let is_overdue = status.is_overdue(slack_s);
     matches!(status.state, State::Training | State::Reduced) && (status.retries > 0 || is_overdue)
+}
+
+/// Whether a stop must go on without the step in flight. An evaluation may outlast the grace period too.
+pub fn holds_up_a_stop(status: &Status) -> bool {
+    is_stuck(&Status { evaluated_s: 0.0, ..status.clone() })
 }
 
 fn progress_line(status: &Status) -> String {

@@ -20,7 +20,7 @@ use super::{
     args::Args,
     folder::RunFolder,
     nodes,
-    progress::{Progress, is_stuck},
+    progress::{Progress, holds_up_a_stop},
 };
 use crate::{
     commands::{
@@ -324,7 +324,7 @@ impl<'a> Supervisor<'a> {
                 sent.await?.map(|()| Stop::AfterThisStep)
             }
             (Stop::NotAsked, Some(_)) | (_, Some(StopSignal::Interrupt)) => None,
-            (Stop::AfterThisStep, _) if is_stuck(&self.status) => {
+            (Stop::AfterThisStep, _) if holds_up_a_stop(&self.status) => {
                 eprintln!("the step is stuck, so the run stops without it");
                 let sent = self.ask_leader(signals, async |it| it.command(Command::StopNow).await);
                 sent.await?.map(|()| Stop::WithoutThisStep)

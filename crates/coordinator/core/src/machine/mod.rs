@@ -14,8 +14,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use spareline_consensus::{CommitEvidence, Output, Replica, ReplicaId};
 use spareline_protocol::{
-    Down, Hello, Incarnation, LastSeen, LogId, Notice, Now, Refusal, RefusalKind, Request, RunId,
-    Step, Timeouts, Up,
+    Down, Generation, Hello, Incarnation, LastSeen, LogId, Notice, Now, Refusal, RefusalKind,
+    Request, RunId, Step, Timeouts, Up,
 };
 
 use self::{ending_age::EndingAge, links::HostLinks};
@@ -57,6 +57,8 @@ pub struct Coordinator {
     /// That of the process's first coordinator, if a disk error has ended that one.
     earlier_start: Option<ProcessStart>,
     ending_age: EndingAge,
+    /// The run's step and generation, and when this coordinator learned of them.
+    round_seen: (Option<(Step, Generation)>, Now),
     leadership: Option<Leadership>,
     links: HostLinks,
     leaderless_check_at: Now,
@@ -72,6 +74,7 @@ impl Coordinator {
     pub fn new(config: Config, replica: Replica) -> Self {
         Self {
             ending_age: EndingAge::new(config.known_ending),
+            round_seen: Default::default(),
             config,
             former_stores: BTreeMap::new(),
             replica,
@@ -373,6 +376,10 @@ impl Coordinator {
                 self.started_after_index = Some(self.replica.status().last.index);
             }
             if outputs.is_empty() {
+                let round = self.run_state().map(|it| (it.position(), it.generation()));
+                if round != self.round_seen.0 {
+                    self.round_seen = (round, now);
+                }
                 let ended_by = self.run_state().and_then(RunState::ended_by);
                 return self.ending_age.note(now, ended_by, self.started_after_index);
             }
@@ -501,6 +508,11 @@ impl Coordinator {
                 std::mem::take(&mut self.room),
             ));
             self.links.hung_up().for_each(|name| leader.on_hung_up(run_state, name));
+            if let (Some((step, _)), seen_at) = self.round_seen
+                && step == run_state.position()
+            {
+                leader.inherit_round(now.saturating_sub(seen_at));
+            }
             if let Some((asked_by, age)) = self.ending_age.at(now) {
                 leader.inherit_stop(run_state, asked_by, age);
             }

@@ -22,6 +22,11 @@ impl RunState {
         stop.or(self.endings.held_after.map(|after| Hold { after, then_stop: false }))
     }
 
+    /// Whether a hold or a stop is due within two steps, as one that is asked for now would be.
+    pub(crate) fn is_step_awaited(&self) -> bool {
+        self.hold().is_some_and(|it| it.after <= self.committed().next().next())
+    }
+
     /// Whether the run has reached a hold or its last step. A replay is never held before its end.
     pub fn is_held(&self) -> bool {
         let limits = [self.last_step(), self.endings.held_after, self.endings.stop_after];

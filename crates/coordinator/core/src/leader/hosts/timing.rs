@@ -101,6 +101,8 @@ pub(crate) struct TimingStats {
     pub round_began_at: Now,
     /// For operators: how long that step has waited for evaluations in all its rounds, and until when that is counted.
     evaluated: (Duration, Now),
+    /// How old the round was when this leader took office. An evaluation that still goes on has taken that time.
+    pub unwatched: Duration,
     /// When some rank was last seen to have no live copy of its state, or one whose update is put off.
     pub lacked_copy_at: Now,
     /// How often the step in flight was started again with the same groups, other than by a review.
@@ -166,7 +168,7 @@ impl TimingStats {
     pub fn begin_step(&mut self, now: Now) {
         (self.step_began_at, self.round_began_at, self.redos, self.admissions) = (now, now, 0, 0);
         (self.standstill, self.exchange) = (Duration::ZERO, Duration::ZERO);
-        self.evaluation = Duration::ZERO;
+        (self.evaluation, self.unwatched) = (Duration::ZERO, Duration::ZERO);
         self.own_passes.clear();
         self.evaluated = (Duration::ZERO, now);
     }
@@ -179,6 +181,9 @@ impl TimingStats {
     pub fn note_evaluation(&mut self, now: Now, progressed_at: Now) {
         if self.round_began_at == self.step_began_at {
             self.evaluation = self.evaluation.max(progressed_at.saturating_sub(self.step_began_at));
+            if progressed_at > self.step_began_at {
+                self.evaluated.0 += std::mem::take(&mut self.unwatched);
+            }
         }
         let from = self.evaluated.1.max(self.round_began_at);
         let until = (progressed_at + SIGN_OF_LIFE_GAP).min(now).max(from);

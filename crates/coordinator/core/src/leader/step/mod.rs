@@ -289,6 +289,11 @@ impl StepInFlight {
         ] = changes
         {
             self.send_round(cx, run_state.position(), false);
+        } else if run_state.participants().len() == 1
+            && self.announced.is_awaited != run_state.is_step_awaited()
+        {
+            // A lone group may be holding back its vote.
+            self.send_round(cx, run_state.position(), false);
         }
         if is_new_step {
             cx.hosts.timing.begin_step(now);

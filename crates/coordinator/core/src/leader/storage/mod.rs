@@ -82,7 +82,7 @@ impl Storage {
             && !view.is_paused()
             && run_state.position() == run_state.committed()
             && !run_state.is_finish_due()
-            && run_state.hold().is_none_or(|it| it.after > run_state.committed().next().next())
+            && !run_state.is_step_awaited()
     }
 
     /// Begins a save if one is due after the step that has just been announced.
