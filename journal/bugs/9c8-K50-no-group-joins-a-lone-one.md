@@ -11,4 +11,4 @@ The first form also waited for a replacement in a run of one group, which `a_lon
 
 **Tests.** `a_group_joins_one_that_has_always_been_alone_on_a_narrow_link`, which was an expected failure, and `a_wait_grows_only_after_one_that_brought_no_whole_sum`.
 
-**Cost.** The steps of such a join can be over 30 s late, by up to 32 times `late_max_s`, also if only the standby's own link is bad. An operator's stop may wait for one. The message `Lagging` has changed.
+**Cost.** The steps of such a join can be over 30 s late, by up to 32 times `late_max_s`, also if only the standby's own link is bad. The message `Lagging` has changed.

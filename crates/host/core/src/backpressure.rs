@@ -78,9 +78,8 @@ impl Backpressure {
         let exchange = times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         let earlier = self.lagging.keys().filter_map(|it| self.outwaited.get(it));
         // A missing group is worth a late step. The replacement in a run of one group is not.
-        let may_grow = !is_leaving
-            && (!view.round.is_awaited || std::env::var("NOFIX").is_ok())
-            && view.spec().is_some_and(|it| it.groups > 1);
+        let may_grow =
+            !is_leaving && !view.round.is_awaited && view.spec().is_some_and(|it| it.groups > 1);
         let doublings = earlier.map(|it| it.1).max().filter(|_| may_grow).unwrap_or(0);
         let late_max = view.timeouts().late_max;
         if waited <= (late_max * (1 << doublings)).max(exchange * EXCHANGES_WAITED) {
