@@ -312,16 +312,3 @@ fn a_host_that_hangs_in_the_idle_check_of_a_paused_run_is_replaced() {
         assert_eq!(world.run_until(secs(400), |it| process(it) != hung), Ok(true), "{groups}");
     }
 }
-
-#[test]
-fn a_hang_in_a_sharded_group_that_the_quorum_needs_costs_under_30_s_if_a_spare_is_free() {
-    for (after_ms, is_deaf) in [(0, true), (500, true), (500, false)] {
-        let mut shape = Shape { has_collectives: true, ..with_spares(2, 2) };
-        (shape.spec.min_groups, shape.needs_group) = (2, Some(NeedsGroup::ToUpdate));
-        let mut world = at_step(shape, 0, 5);
-        world.run_for(Duration::from_millis(after_ms)).unwrap();
-        hang(&mut world, &["g0r1"], is_deaf, FOR_GOOD);
-        assert_reaches(&mut world, 6, secs(30));
-        assert_eq!(restores(&world), 0);
-    }
-}

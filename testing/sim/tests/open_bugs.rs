@@ -133,3 +133,17 @@ fn an_error_that_all_machines_share_does_not_commit() {
     world.host_nodes().for_each(|node| world.inflict(Fault::Scale(node, 1), FOR_GOOD));
     assert_eq!(world.run_for(secs(60)), Ok(()), "9c8-K99");
 }
+
+/// A shorter limit has replaced ranks that were only compiling.
+#[test]
+#[should_panic(expected = "9c8-K51")]
+fn a_hang_in_a_sharded_group_that_the_quorum_needs_costs_under_30_s_if_a_spare_is_free() {
+    let mut shape = Shape { has_collectives: true, spares_per_domain: 2, ..Shape::plain(2, 2) };
+    (shape.spec.min_groups, shape.needs_group) =
+        (2, Some(spareline_protocol::NeedsGroup::ToUpdate));
+    let mut world = at_step(shape, 0, 5);
+    world.run_for(Duration::from_millis(500)).unwrap();
+    world.inflict(Fault::Hang { node: holder(&world, "g0r1"), is_deaf: true }, FOR_GOOD);
+    let has_committed = world.run_until(secs(30), |it| it.committed().0 > 5).unwrap();
+    assert!(has_committed, "9c8-K51");
+}

@@ -31,13 +31,9 @@ const MEMORY: Duration = Duration::from_secs(24 * 3600);
 impl View<'_> {
     /// What this try gets of a time after which the first would be given up.
     pub(crate) fn after_hangs(&self, time: Duration) -> Duration {
-        time * RETRY_FACTOR.pow(self.recent_hangs().min(TRIES_MAX - 1))
-    }
-
-    /// How many tries count as having come before this one.
-    pub(crate) fn recent_hangs(&self) -> u32 {
         let hangs = &self.timing().hangs;
-        hangs.retries.max(hangs.retried_at.is_some_and(|at| self.now < at + MEMORY).into())
+        let is_recent = hangs.retried_at.is_some_and(|at| self.now < at + MEMORY);
+        time * RETRY_FACTOR.pow(hangs.retries.max(is_recent.into()).min(TRIES_MAX - 1))
     }
 
     /// A script that is at work is only slow, so it gets the time of an evaluation if that is more.

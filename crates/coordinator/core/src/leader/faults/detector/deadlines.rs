@@ -13,7 +13,7 @@ use super::{
     Severity, Suspicion,
     limits::{
         Limit, PEER_FACTOR, StepProgress, backed_off, lane, lane_heard, margin, time_alone,
-        time_beside_spare, time_for_last_sum,
+        time_for_last_sum,
     },
 };
 use crate::{
@@ -22,7 +22,7 @@ use crate::{
         hosts::{copies::Copies, timing::median},
         owed,
     },
-    run_state::{Cause, Evidence, Role},
+    run_state::{Cause, Evidence},
 };
 
 /// Ranks that update together wait longer for each other after each of their first five misses. So
@@ -162,29 +162,15 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
 /// Finds the hosts that hang although no peer shows it, or although the quorum needs them. They are
 /// given up even if the run must pause. `hangs` goes on from there.
 pub(super) fn check_standstill(view: View, out: &mut Vec<Suspicion>) {
-    let can_hand_over = LazyCell::new(|| {
-        let participants = view.run_state.participants();
-        let mut hosts = view.run_state.assignments().unassigned();
-        participants.len() <= view.quorum()
-            && participants.iter().any(|it| view.has_finished(it) || owed::is_waiting(view, it))
-            && hosts.any(|(host, it)| {
-                it.role == Role::Spare && view.is_alive(host) && !is_busy(view, host)
-            })
-    });
     let deadline = |host| {
         let activity = view.activity(host);
         let limit = time_alone(view, activity).filter(|_| view.is_alive(host))?;
-        let limit = match time_beside_spare(view, host) {
-            Some(short) if activity.elapsed > short && *can_hand_over => short.min(limit),
-            _ => limit,
-        };
         let limit = limit + view.time_for_long_batch(host).unwrap_or_default();
         Some(Deadline { host, activity, limit, peers_took: None })
     };
     let hung = |it: Deadline| it.suspicion(Severity::Failed, Cause::Hung, 0);
     if !view.is_paused() {
-        let least = view.timeouts().no_peers.min(view.timeouts().late_max);
-        if view.now > view.timing().step_began_at + least {
+        if view.now > view.timing().step_began_at + view.timeouts().no_peers {
             for group in view.run_state.participants().iter() {
                 let ranks = view.speakers(group).filter_map(deadline);
                 out.extend(check_group(view, ranks, Severity::Failed, Cause::Hung));

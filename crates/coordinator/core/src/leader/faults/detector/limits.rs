@@ -6,9 +6,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{
-    Activity, Blocker, Check, GroupId, HostId, HostPhase, NeedsGroup, Rank, Slot,
-};
+use spareline_protocol::{Activity, Blocker, Check, GroupId, HostId, HostPhase, Rank, Slot};
 
 use crate::leader::{View, hosts::timing::median, owed};
 
@@ -149,21 +147,6 @@ pub fn time_alone(view: View, activity: Activity) -> Option<Duration> {
         }
     };
     Some(view.unless_at_work(activity, usual.max(least)))
-}
-
-/// The shorter time of a rank whose spare cannot prepare beside it, once a peer has shown how long the
-/// work takes. Only a first try without any sign of work is cut so short.
-pub fn time_beside_spare(view: View, host: HostId) -> Option<Duration> {
-    use HostPhase::{Checksum, Compute, Update};
-    let (activity, step) = (view.activity(host), view.timing().step.get());
-    let is_own_work = matches!(activity.phase, Compute | Update | Checksum)
-        && activity.waits_for != Some(Blocker::Peers);
-    let may_be_slow = activity.is_at_work
-        || step.is_zero()
-        || view.run_state.is_loading()
-        || view.recent_hangs() > 0;
-    (view.needs_group(host) != NeedsGroup::ToCompute && is_own_work && !may_be_slow)
-        .then(|| step + view.run_state.unevenness(step) + view.timeouts().late_max)
 }
 
 /// How long a group that has rejoined may need for the previous step's sum on this run's links.
