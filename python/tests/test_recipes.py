@@ -218,3 +218,38 @@ def test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill(cluster: Clu
     cluster.train(groups=3)
     assert {groups for _, groups, _ in steps()} == {2, 3}
     assert all(rows == [1] * groups + [0] * (4 - groups) for _, groups, rows in steps())
+
+
+QUEUE_WITH_EPOCHS = """
+import json, os, signal, sys, time, torch, spareline
+from pathlib import Path
+
+torch.manual_seed(0)
+out, model = Path(sys.argv[1]), torch.nn.Embedding(60, 1)
+
+def after_update(commit):
+    with open(out / "steps", "a") as file:
+        print(json.dumps([commit.groups, commit.stats["rows"].tolist()]), file=file)
+
+def train_step(batch):
+    time.sleep(0.05)
+    if (run.current_step, run.batch_group) == (5, 1) and not (out / "killed").exists():
+        (out / "killed").touch()
+        os.kill(os.getpid(), signal.SIGKILL)
+    model(batch).sum().backward()
+    rows, row = torch.zeros(3 * 2), run.batch_group
+    rows[row : row + 1] = 1
+    run.step(stats={"rows": rows})
+
+run = spareline.Run(model, torch.optim.SGD(model.parameters()), on_step=after_update)
+run.train(train_step, torch.utils.data.DataLoader(range(60), 1), epochs=1)
+"""
+
+
+def test_batches_that_are_made_up_have_rows_of_their_own(cluster: Cluster):
+    (script := cluster.out / "train.py").write_text(QUEUE_WITH_EPOCHS)
+    cluster.launch("--groups 2 --min-groups 1 --coordinators 1", script, cluster.out)
+    cluster.finish()
+    steps = [json.loads(it) for it in (cluster.out / "steps").read_text().splitlines()]
+    assert any(batches > 2 for batches, _ in steps)
+    assert all(sorted(rows) == [0] * (6 - batches) + [1] * batches for batches, rows in steps)
