@@ -1030,3 +1030,12 @@ def test_the_experts_may_move_to_a_group_of_their_own(stub, monkeypatch):
     train(model, [optimizer(model.a, False), experts := optimizer(model.b, True)], 4)
     assert experts.state[model.b.weight]["step"] == 4
     assert experts.param_groups[0]["is_expert_parallel"]
+
+
+def test_a_dataset_with_another_augmentation_can_go_on(stub, monkeypatch):
+    read(DataLoader(range(100, 150), 2, collate_fn=list), 3)
+    start_from_store(monkeypatch, stub)
+    with pytest.raises(spareline.BadInputError, match="same-samples"):
+        read(loader(shuffle=False), 4)
+    spareline.skip_checks("same-samples")
+    assert read(loader(shuffle=False), 4) == [[6, 7]]
