@@ -592,6 +592,22 @@ fn a_stop_does_not_wait_for_absent_hosts_if_it_is_hurried_or_does_not_need_them(
     }
 }
 
+#[test]
+fn a_preemption_does_not_wait_for_hosts_that_nobody_starts() {
+    for follows_stop in [false, true] {
+        let mut world = at_step_3(Shape::plain(2, 1));
+        world.command(Command::Hold { after: None });
+        assert_eq!(world.run_for(secs(5)), Ok(()));
+        world.host_nodes().for_each(|node| lose_power(&mut world, node, staging::FOR_GOOD));
+        if follows_stop {
+            world.command(Command::Stop);
+        }
+        assert_eq!(world.run_for(secs(2)), Ok(()));
+        world.command(Command::Preempt);
+        assert_eq!(world.run_until(secs(4), has_ended), Ok(true), "{follows_stop}");
+    }
+}
+
 /// The pause stands for a host that takes longer than a heartbeat timeout to find the new leader.
 #[test]
 fn a_new_leader_waits_for_the_host_that_could_take_a_second_copy() {

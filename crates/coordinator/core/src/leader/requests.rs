@@ -168,7 +168,10 @@ impl Leader {
                 self.recovery.note_stop(true);
                 Ok(run_state.hold_entry(Some(run_state.committed()), true))
             }
-            Command::Preempt => Ok(run_state.preempt_entry()),
+            Command::Preempt => {
+                self.recovery.note_stop(true);
+                Ok(run_state.preempt_entry())
+            }
             Command::ScriptFailed(error) => {
                 self.verification.note_error(run_state, &error);
                 match self.job.on_script_error(cx.view(), error) {

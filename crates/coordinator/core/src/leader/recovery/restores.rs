@@ -168,7 +168,7 @@ impl Restores {
                 ),
                 format!(
                     "`spareline checkpoint verify --step {to}` shows what is missing; if no host \
-                     can run, `spareline stop` first"
+                     can run, `spareline stop --now` first"
                 ),
             ))
         } else {
