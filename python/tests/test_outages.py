@@ -1,5 +1,7 @@
 """An outage of the data's source costs no batch, and a bad sample is still told from one."""
 
+import os
+import signal
 from collections.abc import Callable
 from contextlib import nullcontext
 from pathlib import Path
@@ -95,3 +97,26 @@ def test_a_script_that_can_load_nothing_from_the_start_fails_at_once(cluster: Cl
     cluster.launch(options, SCRIPT, cluster.out, "workers", "key")
     cluster.finish(1)
     assert "no such shard" in cluster.output()
+
+
+@pytest.mark.parametrize("fails_in", ["warm-up", "set-up"])
+def test_a_job_outlasts_an_outage_in_which_all_workers_restart(cluster: Cluster, fails_in: str):
+    """The leader hears of the first outage from nobody. In the second, `Run` is never reached."""
+    outage, script = cluster.out / "outage", cluster.out / "train.py"
+    set_up = f"import os\nassert not os.path.exists({str(outage)!r})\n" * (fails_in == "set-up")
+    script.write_text(set_up + SCRIPT.read_text())
+    cluster.launch(f"--groups 1 --spares 0 {OPTIONS}", script, cluster.out, "function", "key")
+    cluster.train(groups=1, steps=20)
+    worker = cluster.pids()["h0"]
+    if fails_in == "set-up":
+        begin_outage(cluster)
+        cluster.until("the launcher knew", lambda: "data cannot be loaded" in cluster.output())
+    else:
+        os.kill(worker, signal.SIGSTOP)
+        outage.touch()
+    os.kill(worker, signal.SIGKILL)
+    cluster.until("it was restarted often", lambda: cluster.output().count("is restarted") >= 4)
+    outage.unlink()
+    cluster.train(groups=1)
+    cluster.stop()
+    assert not cluster.skipped()

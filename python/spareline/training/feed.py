@@ -154,6 +154,16 @@ class Feed:
                 f"choose all samples in the batch function, {OR_CONSTANT}",
             )
 
+    def probe(self) -> tuple[Any, list[tuple[str, str]]]:
+        """See `Source.probe`. The launcher must not take an outage for a broken script."""
+        try:
+            with self._trainer.state.resume_points.sizes.loading(is_warmup=True):
+                return self.source.probe(self.warmup_id)
+        except Exception as error:
+            if not isinstance(error, SparelineError):
+                launcher.report("lacks_data")
+            raise
+
     def keep_for_warmups(self, batch: Any) -> None:
         self._warmup_copy, self._has_microbatches = None, self.source.has_microbatches(batch)
         with suppress(Exception):

@@ -116,8 +116,7 @@ class WarmUp:
         """One pass, unless the body raises in it, or this rank's group is not there to run it."""
         trainer, feed, errors = self._trainer, self._feed, self._errors
         state, sharding = trainer.state, trainer.sharding
-        with state.resume_points.sizes.loading(is_warmup=True):
-            batch, data_facts = feed.source.probe(feed.warmup_id)
+        batch, data_facts = feed.probe()
         feed.keep_for_warmups(batch)
         self.facts = trainer.setup.facts(state) + data_facts
         # A sharded model's host has joined already, so its facts are compared at a resync.

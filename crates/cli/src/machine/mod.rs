@@ -25,7 +25,7 @@ use spareline_coordinator::{
     admin::Client,
     status::{State, Status},
 };
-use spareline_protocol::{Command, Refusal, Timeouts};
+use spareline_protocol::{Command, Refusal, Step, Timeouts};
 
 pub use self::{
     deadline::StopDeadline,
@@ -58,6 +58,8 @@ pub struct Machine {
     ending: Ending,
     /// When the leader was last told that hosts are starting.
     told_of_start_at: Option<Instant>,
+    /// The run's step when its data was last known to be away.
+    outage_at: Option<Step>,
 }
 
 impl Machine {
@@ -71,6 +73,7 @@ impl Machine {
             leader,
             ending: Ending::default(),
             told_of_start_at: None,
+            outage_at: None,
         }
     }
 
@@ -250,6 +253,9 @@ impl Machine {
             self.failed_starts += 1;
             node.failing_since.get_or_insert_with(Instant::now);
         }
+        if node.life.lacks_data && node.has_been_warm {
+            self.outage_at = Some(status.step);
+        }
         check_not_halted(status)?;
         // A stopped run stays so until the new job's first host has warmed up and joined.
         let is_fatal = status.state == State::Stopped && !is_past_end && !is_starting
@@ -284,9 +290,11 @@ impl Machine {
             }
             _ => false,
         };
-        // No host can warm up without the data.
+        // No host can warm up without the data, and without hosts the leader knows of no outage.
+        let is_in_outage =
+            self.outage_at.is_some() && matches!(status.state, State::Paused | State::Restoring);
         status.current
-            && !status.awaits_data
+            && !(status.awaits_data || is_in_outage)
             && (hosts().all(keeps_failing) || is_stuck && hosts().any(keeps_failing))
     }
 
@@ -294,6 +302,8 @@ impl Machine {
     pub fn follow(&mut self, status: &Status, exits: &[(usize, ExitStatus)]) -> anyhow::Result<()> {
         if status.current {
             self.ending.observe(&mut hosts_of(&mut self.nodes), status);
+            let earlier = self.outage_at.filter(|&step| status.step <= step);
+            self.outage_at = status.awaits_data.then_some(status.step).or(earlier);
         }
         for &(index, exit) in exits {
             self.on_exit(index, exit, status)?;

@@ -40,6 +40,8 @@ pub struct Node {
     pub is_leaving: bool,
     /// One of its processes has crashed or was killed.
     pub(super) has_been_restarted: bool,
+    /// One of its processes has got through its warm-up.
+    pub(super) has_been_warm: bool,
     /// Since when each of its processes has crashed before the end of its warm-up.
     pub(super) failing_since: Option<Instant>,
     pub(super) life: Life,
@@ -57,6 +59,7 @@ pub struct Node {
 #[derive(Default)]
 pub(super) struct Life {
     pub is_warm: bool,
+    pub lacks_data: bool,
     pub asks_for_restart: bool,
     /// The exception that has ended it.
     pub last_error: Option<Exception>,
@@ -139,6 +142,7 @@ impl Node {
             local_ranks: 1,
             is_leaving: false,
             has_been_restarted: false,
+            has_been_warm: false,
             failing_since: None,
             life: Life::default(),
             state: ProcessState::Due(Instant::now()),
@@ -242,7 +246,11 @@ impl Node {
         let (lines, mut others) = (Vec::from_iter(lines), Vec::new());
         for report in lines.iter().filter_map(|line| serde_json::from_str(line).ok()) {
             match report {
-                Report::Warm => (self.life.is_warm, self.failing_since) = (true, None),
+                Report::Warm => {
+                    (self.life.is_warm, self.failing_since) = (true, None);
+                    self.has_been_warm = true;
+                }
+                Report::LacksData => self.life.lacks_data = true,
                 Report::Rank(rank) => set_rank(&mut self.command, rank, self.local_ranks),
                 Report::Finished(group) => {
                     (self.life.finished_in, self.life.is_signalled) = (Some(group), false);

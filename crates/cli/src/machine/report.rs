@@ -19,6 +19,8 @@ use spareline_protocol::{Command, GroupId, ScriptActivity, ScriptError, Step};
 pub enum Report {
     /// The process has got through the script's set-up and its warm-up pass.
     Warm,
+    /// It cannot load a batch for that pass.
+    LacksData,
     /// It has this rank, with which its successor is to start.
     Rank(u32),
     /// It is about to exit in order to start over, for this reason.
