@@ -635,9 +635,6 @@ def test_a_timer_in_stats_is_reported_but_widens_no_tolerance(clock, monkeypatch
     def note_claim(host, done):
         if isinstance(done, Done.Computed):
             claims.append(done.summary[-2:])
-            # Machines are compared by their loss and buffers only if the warm-up has repeated all.
-            assert clock or done.summary[4][0] == pytest.approx(done.loss or 0)
-            assert clock is not time.perf_counter or done.summary[4] is None
         answer(host, done)
 
     def step_with_stats(run, loss=None):
@@ -648,6 +645,26 @@ def test_a_timer_in_stats_is_reported_but_widens_no_tolerance(clock, monkeypatch
     monkeypatch.setattr(spareline.Run, "step", step_with_stats)
     Stepped().train(2)
     assert claims[-2:] == [(clock is not None, False)] * 2
+
+
+@pytest.mark.parametrize("reason", [None, "timer", "host_local"])
+def test_the_loss_is_compared_unless_it_may_be_a_hosts_own(reason, monkeypatch, capsys):
+    def note_claim(host, done):
+        if isinstance(done, Done.Computed):
+            print(done.summary[4] and done.summary[4][0] == pytest.approx(done.loss or 0))
+        answer(host, done)
+
+    def step_with_timer(run, loss=None):
+        return step(run, loss, stats={"time": time.perf_counter()})
+
+    answer, step = _Host.answer, spareline.Run.step
+    monkeypatch.setattr(_Host, "answer", note_claim)
+    if reason == "timer":
+        monkeypatch.setattr(spareline.Run, "step", step_with_timer)
+    elif reason:
+        spareline.host_local("running_loss")
+    Stepped().train(2)
+    assert capsys.readouterr().out.split()[-2:] == ["None" if reason else "True"] * 2
 
 
 @pytest.mark.parametrize(("size", "share_of_passes"), [(1e-3, 1), (0.5, 1), (0.5, 0.3)])

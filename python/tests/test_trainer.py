@@ -143,6 +143,18 @@ def test_a_new_nan_in_a_buffer_spoils_the_pass(tmp_path, device, before, after, 
     assert math.isfinite(host.compute(1).summary[0]) == is_finite
 
 
+def test_another_buffer_may_hold_a_time_or_a_nan(tmp_path, device):
+    host = Host(tmp_path, device)
+    (layer := host.model.first[1]).register_buffer("note", note := torch.zeros((), device=device))
+    host.state.buffers.add("first.1.note", (layer, "note"), note, note)
+    buffers, found = host.state.buffers, []
+    for value in 1, 1000, math.nan:
+        note.fill_(value)
+        found.append(buffers.judge(buffers.norms(note.device).tolist()))
+    norm = found[0][1]
+    assert found == [([], norm), ([], norm), ([], -1 - norm)]
+
+
 def test_a_flip_in_any_tensor_shows_in_the_next_vote_and_in_a_copy(tmp_path, device):
     host = Host(tmp_path, device)
     sound = host.apply(1, host.compute(1))

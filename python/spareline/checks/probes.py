@@ -15,6 +15,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
+from spareline import heuristics
 from spareline.checks.gradient_edits import EditWatch
 from spareline.checks.requests import Batch, Passes, PassRequest
 from spareline.checks.witness import Witness
@@ -124,7 +125,9 @@ class Probes:
         # The first pass may have found further buffers, which come last.
         are_buffers_alike = buffers.equal(self.buffer_changes[: len(buffers)])
         self.extras_may_differ = not (are_buffers_alike and metrics.equal(self.metrics))
-        self.have_extras_repeated = not self.extras_may_differ and Check.REPEATABLE_DATA.is_on
+        # A host's own value may be a running mean of the loss, which one batch leaves as it is.
+        is_promised = Check.REPEATABLE_DATA.is_on and not heuristics.host_locals
+        self.have_extras_repeated = is_promised and not self.extras_may_differ
         return sample
 
     def _find_hidden_state(self) -> Passes[float]:

@@ -3,7 +3,6 @@
 import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from itertools import compress
 from typing import NamedTuple
 
 import torch
@@ -14,6 +13,8 @@ from spareline.errors import refusal
 from spareline.layout import layout_of, local, local_piece
 from spareline.state.model import Inventory, Place
 from spareline.tensors import as_bytes, have_same_bytes, with_strides
+
+_RUNNING_STATISTICS = ("running_mean", "running_var")
 
 
 class _Own(NamedTuple):
@@ -91,14 +92,19 @@ class Buffers:
         norms = torch_compat.foreach_norm(floats, 2)
         return torch.stack([it.to(device, non_blocking=it.is_cpu) for it in norms]).double()
 
-    def spoilt(self, norms: Sequence[float]) -> list[str]:
-        """The buffers that have a NaN by these `norms`, and had none before the pass.
+    def judge(self, norms: Sequence[float]) -> tuple[list[str], float]:
+        """The running statistics with a new NaN by these `norms`, and the norm of the finite ones.
 
-        An infinity does not count, because masks and observers' bounds are meant to have those.
+        Another buffer may hold a time, or the NaN of an empty class's mean. So a new NaN there only
+        makes the number negative, which a check compares.
         """
         names = (name for name, value in self.committed.items() if _has_floats(local(value)))
-        with_nan = compress(names, map(math.isnan, norms)) if math.isnan(sum(norms)) else ()
-        return [it for it in with_nan if not _as_floats(local(self.committed[it])).isnan().any()]
+        named = dict(zip(names, norms, strict=True))
+        running = {k: it for k, it in named.items() if self.places[k][1] in _RUNNING_STATISTICS}
+        with_nan = (name for name, it in named.items() if math.isnan(it))
+        new = [it for it in with_nan if not _as_floats(local(self.committed[it])).isnan().any()]
+        norm = math.hypot(*filter(math.isfinite, running.values()))
+        return [it for it in new if it in running], -1 - norm if new else norm
 
     def has_news(self) -> bool:
         """Whether this pass has assigned to a buffer that the warm-up pass left alone."""
