@@ -80,3 +80,16 @@ def test_a_stream_that_holds_the_model_reads_the_present_weights():
 
     run = run_of(model := climber())
     assert trained_on(model, run, DataLoader(Labelled(model))) == [0, 1, 2, 3, 4]
+
+
+def test_a_compiled_function_reads_the_current_step():
+    run = run_of(climber())
+    scaled = torch.compile(lambda it: it * run.current_step, backend="eager", fullgraph=True)
+    assert scaled(torch.ones(())) == run.current_step
+
+
+def test_a_write_of_the_same_values_is_no_change():
+    """Each pass begins with such a write to the model's buffers, and a dataset may hold one."""
+    watch = DataWatch(DataLoader(data := Labels(), num_workers=1))
+    data.labels.fill_(1)
+    assert not watch.has_changed()

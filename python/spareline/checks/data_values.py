@@ -17,12 +17,14 @@ from spareline import heuristics
 from spareline.checks.variables import MISSING, SCALARS, Mark, is_same
 from spareline.heuristics import unless_unreadable
 from spareline.script import is_scripts_own
+from spareline.state import digest
 from spareline.state.attributes import SET_BY_SAVING
 from spareline.torch_compat import count_writes
 
 _DEPTH = 6
 _ITEMS_MAX = 32
 _PLACES_MAX = 512
+_DIGESTED_BYTES_MAX = 64 << 20
 _TABLES = (Tensor, np.ndarray, dict)
 _LOADING = ("__getitem__", "__getitems__", "__iter__", "__next__", "__len__", "__call__", "forward")
 # What `set_epoch`, `set_format` and `set_transform` change in a Hugging Face dataset.
@@ -98,7 +100,7 @@ class DataSearch:
         if isinstance(value, type | ModuleType | logging.Logger):
             return
         if isinstance(value, Tensor | np.ndarray):
-            yield "[...]", partial(_first_elements, value)
+            yield "[...]", partial(_first_elements, value, {})
         elif isinstance(value, dict):  # Other keys may be those of a cache.
             for key in islice(value, _ITEMS_MAX):
                 yield f"[{key!r}]", partial(value.get, key, MISSING)
@@ -186,12 +188,25 @@ def _first_items(items: list[Any] | tuple[Any, ...]) -> Mark:
     return Mark([len(items), *(it if type(it) in SCALARS else id(it) for it in items[:_ITEMS_MAX])])
 
 
-def _first_elements(array: Any) -> str | None:
+def _first_elements(array: Any, digests: dict[int, int]) -> str | None:
     if isinstance(array, Tensor):
         is_plain = type(array) is Tensor and array.is_cpu and not array.is_sparse
-        writes = array.numel() > _ITEMS_MAX and not array.is_inference() and count_writes(array)
-        return repr([array.view(-1)[:_ITEMS_MAX].tolist(), writes]) if is_plain else None
+        if not is_plain:
+            return None
+        is_long = array.numel() > _ITEMS_MAX and not array.is_inference()
+        return repr([array.view(-1)[:_ITEMS_MAX].tolist(), is_long and _version(array, digests)])
     return repr(array.flat[:_ITEMS_MAX].tolist())
+
+
+def _version(tensor: Tensor, digests: dict[int, int]) -> int:
+    """Each pass writes the same values to a model's buffer again, so a count is the last resort."""
+    writes = count_writes(tensor)
+    if tensor.nbytes > _DIGESTED_BYTES_MAX:
+        return writes
+    if writes not in digests:
+        digests.clear()
+        digests[writes] = digest.of_tensors({"data": tensor})
+    return digests[writes]
 
 
 def _itself(value: object) -> object:
@@ -221,5 +236,5 @@ def changed_name(path: str, before: Any, now: Any) -> str | None:
 
 
 def _unless_local(*parts: str) -> str | None:
-    names = [it.partition("[")[0] for it in ".".join(parts).split(".")]
+    names = [it.partition("[")[0] for it in ".".join(parts).removesuffix("[...]").split(".")]
     return ".".join(names) if heuristics.host_locals.isdisjoint(names) else None
