@@ -56,3 +56,16 @@ def test_a_pass_that_is_thrown_away_is_in_no_count_and_no_list(tmp_path):
     model.outputs = []
     fit(tmp_path, model, counting := Counting())
     assert (counting.batches, lengths) == (12, [6, 6])
+
+
+def test_a_set_up_at_first_use_happens_once(tmp_path):
+    class Logging(pl.Callback):
+        file = None
+
+        def on_train_batch_end(self, *_):
+            if self.file is None:
+                self.file, self.lines = (tmp_path / "log").open("x"), 0
+            self.lines += self.file.write("\n")
+
+    fit(tmp_path, Model(), logging := Logging())
+    logging.file.close()

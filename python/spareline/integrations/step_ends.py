@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache, partial
+from numbers import Number
 from operator import is_
 from types import SimpleNamespace
 from typing import Any
@@ -27,6 +28,7 @@ _HOLDERS_MAX = 128
 _ITEMS_MAX = 1024
 _METRICS = {"callback_metrics", "logged_metrics", "progress_bar_metrics"}
 _MISSING = object()
+_COUNTS = (Number, str, Tensor, np.ndarray, list, tuple, dict, set, deque, type(None))
 
 _is_scripts_own = cache(is_scripts_own)
 
@@ -68,10 +70,21 @@ class StepEnds:
 
 @contextmanager
 def noting_changes(owners: list[Any], undo: list[Callable[[], None]]) -> Iterator[None]:
-    """Adds to `undo` what sets the owners' attributes back to where the block has found them."""
-    holders = [(it, _contents(it)) for it in _holders(owners)]
+    """Adds to `undo` what sets the owners' attributes back to where the block has found them.
+
+    An owner that has set something up keeps all, since it must not do that twice.
+    """
+    found = [[(it, _contents(it)) for it in _holders([owner])] for owner in owners]
     yield
-    undo += (partial(_set_back, it, before, _contents(it)) for it, before in holders)
+    for holders in found:
+        if not any(isinstance(it, dict) and _has_set_up(before, it) for it, before in holders):
+            undo += (partial(_set_back, it, before, _contents(it)) for it, before in holders)
+
+
+def _has_set_up(before: dict[Any, Any], now: dict[Any, Any]) -> bool:
+    """Whether it has switched a flag, or has got an object such as a file."""
+    new = (it for key, it in now.items() if it is not before.get(key))
+    return any(type(it) is bool or not isinstance(it, _COUNTS) for it in new)
 
 
 def needs_pass(hook: Callable[..., Any], arguments: tuple[Any, ...]) -> bool:
