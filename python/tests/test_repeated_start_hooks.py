@@ -39,3 +39,18 @@ def test_a_modules_dict_and_list_are_scaled_once(train):
 
     model = train(Halving, 4)
     assert (model.shares, model.scales) == ({"main": 0.5}, [0.5])
+
+
+def test_a_number_that_only_rank_zero_sets_replaces_its_placeholder(train):
+    class Progress(Starting):
+        def __init__(self):
+            self.total = 0
+
+        def start(self, model, is_main):
+            callbacks.append(self)
+            if is_main:
+                self.total = 12
+
+    callbacks: list[Progress] = []
+    train(Progress, 4)
+    assert callbacks[-1].total == 12

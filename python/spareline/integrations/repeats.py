@@ -11,7 +11,12 @@ from torch import nn
 from torch.utils.hooks import RemovableHandle
 
 from spareline import Run
+from spareline.integrations.hooks import names_in
 from spareline.state.attributes import OF_EVERY_MODULE
+
+_START_HOOKS = ("setup", "on_fit_start", "on_train_start", "on_train_begin")
+_RANKS = {"is_global_zero", "global_rank", "rank_zero_only"}
+_RANKS |= {"is_world_process_zero", "is_local_process_zero"}
 
 
 @contextmanager
@@ -52,11 +57,13 @@ def _keeping_numbers(model: nn.Module, callbacks: Iterable[object]) -> Iterator[
     """Those of the callbacks, and those in their and the modules' lists and dicts, stay.
 
     A hook that notes an initial value would now note a later one. A new 0 may be the rank.
+    In a callback that asks for its rank, an old 0 or -1 stands for what only rank zero sets.
     """
     items = (it for owner in (*model.modules(), *callbacks) for it in vars(owner).items())
     inner = (it for key, it in items if key not in OF_EVERY_MODULE)
     holders = [it for it in inner if isinstance(it, dict) or (type(it) is list and _is_numeric(it))]
     before: list[Any] = [(it, copy(it)) for it in (*map(vars, callbacks), *holders)]
+    ranked = {id(vars(it)) for it in callbacks if _starts_by_rank(it)}
     try:
         yield
     finally:
@@ -66,8 +73,16 @@ def _keeping_numbers(model: nn.Module, callbacks: Iterable[object]) -> Iterator[
                 continue
             for key, value in old.items():
                 is_rank = type(now := holder.get(key)) is int and now == 0
-                if now is not value and _is_numeric(value) and not is_rank:
+                is_unset = id(holder) in ranked and type(value) in (int, float) and value in (0, -1)
+                if now is not value and _is_numeric(value) and not (is_rank or is_unset):
                     holder[key] = value
+
+
+def _starts_by_rank(callback: object) -> bool:
+    found: list[Any] = [getattr(callback, name, None) for name in _START_HOOKS]
+    hooks = [it for it in found if hasattr(it, "__code__")]
+    # `names_in` leaves out a decorator's own code.
+    return any(not _RANKS.isdisjoint([*names_in(it), *it.__code__.co_names]) for it in hooks)
 
 
 def _is_numeric(value: Any) -> bool:
