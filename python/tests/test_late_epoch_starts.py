@@ -74,3 +74,14 @@ def test_a_list_from_the_weights_is_taken_over(train, monkeypatch):
 
     monkeypatch.setattr(Model, "forward", forward)
     assert train(ByWeights, 4, 8).weight.item() == 4**4 - 1
+
+
+def test_a_list_that_is_taken_over_stays_shared(train, monkeypatch):
+    class Sharing(Hooks):
+        def begin(self, model, epoch, loss):
+            if epoch == 0:
+                self.pushes = model.pushes = [0.0]
+            self.pushes[0] = model.weight.item() + 1
+
+    monkeypatch.setattr(Model, "forward", lambda it, labels: {"loss": -it.weight * it.pushes[0]})
+    assert train(Sharing, 4, 8).weight.item() == 4**4 - 1

@@ -158,13 +158,15 @@ class HookChecks:
 
     def assign(self, values: Mapping[str, Any]) -> None:
         """The names are those of `values`."""
-        of_model = self.attributes.look()
+        of_model, lists = self.attributes.look(), list[tuple[Any, Any]]()
         for name, value in values.items():
             prefix, _, key = name.rpartition(".")
-            if prefix in self._tables:
-                self._tables[prefix][key] = value
-            else:
-                of_model[name] = value
+            table, key = (self._tables[prefix], key) if prefix in self._tables else (of_model, name)
+            if type(old := table.get(key)) is list:
+                # Owners that have shared a list must go on to do so.
+                value = next((new for it, new in lists if it is old and new == value), value)
+                lists.append((old, value))
+            table[key] = value
         self.attributes.return_to(of_model)
 
     def accept_changes(self) -> None:
