@@ -17,9 +17,9 @@ _LEAST_S = 2.0
 
 
 class Patience:
-    def __init__(self, run: Run, folder: Callable[[], Path]) -> None:
+    def __init__(self, run: Run, folder: Callable[[], Path], is_owner: Callable[[], bool]) -> None:
         """The main processes pass on what they have learned in the `folder`."""
-        self._run, self._folder = run, folder
+        self._run, self._folder, self._is_owner = run, folder, is_owner
         self._seconds = run.evaluating_s = _LEAST_S
         self._began_at: float | None = None
 
@@ -56,7 +56,8 @@ class Patience:
             self._began_at += time.monotonic() - since
 
     def learn(self, seconds: float) -> None:
-        if seconds > self._seconds and self._run.is_main_group:
+        """A process that was left behind has timed its own hang."""
+        if seconds > self._seconds and self._run.is_main_group and self._is_owner():
             self.recall()
             self._seconds = max(self._seconds, 2 * seconds)
             with suppress(OSError):

@@ -125,7 +125,9 @@ class Records:
             )
         self._run, self._folder, self._device = run, Path(folder).absolute(), device
         self._counters, self._keeper, self._first_folder = counters, keeper, FirstFolder(store)
-        self._patience = Patience(run, lambda: self._own_folder)
+        self._patience = Patience(
+            run, lambda: self._own_folder, lambda: self._claim is None or self._owns()
+        )
         run.on_takeover = self._finish_previous_step
         run.adapter.manage_follow_up(waits_after=keeper.ends_epoch)
         self._has_note = self._is_resuming = self._is_evaluating = False
