@@ -33,7 +33,7 @@ class Meter(TorchDispatchMode):
 
     def __torch_dispatch__(self, operator, _, arguments=(), options=None):
         result, name = operator(*arguments, **options or {}), operator.overloadpacket.__name__
-        if not operator.is_view and "empty" not in name:
+        if not operator.is_view and "empty" not in name and name != "set_":
             read = arguments[1:] if "copy_" in name or name.startswith("new_") else arguments
             self.moved_bytes += size_of(read) + size_of(arguments[0] if "copy_" in name else result)
             self.calls += 1
