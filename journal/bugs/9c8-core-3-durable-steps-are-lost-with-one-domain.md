@@ -20,5 +20,4 @@ A run that has ended, and a coordinator that does not lead, know no live copies 
 **Tried.** The only group of a noisy run sent its copy whatever its link, and its next vote waited up to three times as long as the link needs. In the simulator its first steps were still not durable,
 and `a_first_copy_is_awaited_for_as_long_as_its_link_needs` missed its limit. On real processes the case then saw no recent checkpoint in the store for two minutes. We did not find out why, and took the change back.
 
-**Narrowed.** A lone group now also sends a copy that takes under half of each of its last two rounds, which leaves the link to checkpoints for the rest (`a_lone_group_copies_each_sum_that_takes_under_half_of_a_step`).
-Beyond a whole step, a copy of each sum is possible only if training slows to the link's pace. We have not done that, and `a_lone_group_on_a_narrow_link_loses_no_step_with_its_machine` is still expected to fail.
+**Also tried.** A lone group sent each copy that took under half of its recent rounds. The drill `tight-link-lone-group` then stalled for 20 s and lost its returning group, in four runs of four, so that was taken back. Probably a wait for the joiner lengthens the rounds, and the copies then fill its link.

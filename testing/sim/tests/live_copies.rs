@@ -169,20 +169,6 @@ fn a_lone_worker_saves_through_the_store_and_piles_up_nothing_while_that_is_down
 }
 
 #[test]
-fn a_lone_group_copies_each_sum_that_takes_under_half_of_a_step() {
-    let mut shape =
-        Shape { ballast_bytes: 1_100_000, determinism: Determinism::Never, ..Shape::plain(1, 1) };
-    (shape.spec.link_mbit, shape.compute_time, shape.spec.checkpoint_every_steps) =
-        (2, SECOND * 12, 100);
-    let mut world = at_step(shape, 1, 1);
-    assert!(trains(&mut world, 12, MINUTE * 20));
-    let (node, reached) = (holder(&world, "g0r0"), world.committed().0);
-    world.inflict(Fault::Crash { node, disk: Disk::Empty, loses_power: true }, SECOND);
-    assert!(trains(&mut world, 2, MINUTE * 20));
-    assert!(rollbacks(&world).iter().all(|&(_, to)| to + 1 >= reached), "{:?}", rollbacks(&world));
-}
-
-#[test]
 #[should_panic(expected = "9c8-core-3")]
 fn a_lone_group_on_a_narrow_link_loses_no_step_with_its_machine() {
     let mut shape =
