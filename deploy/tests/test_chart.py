@@ -26,11 +26,22 @@ def test_two_runs_share_no_object_and_select_only_their_own_pods():
 
 
 def test_the_runs_settings_keep_their_types():
-    run = {"seed": 12345678, "store": 's3://b/"x"', "timeouts": {"stall_s": 2.5}}
+    run = {"seed": 12345678, "store": 's3://b/"x"', "timeouts": {"notice_s": 2.5}}
     text = render({"run": run})["ConfigMap/spareline-config"]["data"]["run.toml"]
     written = tomllib.loads(text)["run"]
     assert {key: repr(written[key]) for key in run} == {key: repr(run[key]) for key in run}
     assert (written["name"], written["new_hosts_resume"]) == ("spareline", False)
+
+
+def test_workers_get_the_whole_grace_period_unless_the_run_names_another_time():
+    def timeouts(**own: int) -> dict:
+        objects = render({"terminationGracePeriodSeconds": 90, "run": {"timeouts": own}})
+        text = objects["ConfigMap/spareline-config"]["data"]["run.toml"]
+        return tomllib.loads(text)["run"].get("timeouts", {})
+
+    assert timeouts() == {"notice_s": 90}
+    assert timeouts(stall_s=5) == {"notice_s": 90, "stall_s": 5}
+    assert timeouts(notice_s=20) == {"notice_s": 20}
 
 
 def test_a_pod_has_a_host_for_each_gpu_and_drains_leave_the_pods_that_the_slots_need():

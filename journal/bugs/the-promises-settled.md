@@ -17,7 +17,7 @@ This page says what became of each. It comes from reading, and no test was run f
 | C6 | `groups` has two defaults | Reworded | Both are given. |
 | C7 | `relays` does nothing for groups of one worker | Reworded | The manual says so. |
 | C8 | A sample could be 200,000 steps away | Fixed | [At most 2,000](checks-that-were-given-up-for-speed.md), unless a stream seeks slowly. |
-| C9 | The chart's `notice_s` is not its grace period | Open | The manual says to set it. No attempt yet. |
+| C9 | The chart's `notice_s` is not its grace period | Fixed | [It is by default](9c8-C9-a-drain-wastes-the-grace-period.md). |
 | C10 | `helm uninstall` saves to a store that the default chart lacks | Reworded | The manual says to set one. |
 | C11 | "No known bug gives a wrong result" | Reworded | The claim is gone, and [those bugs are listed](../../docs/KNOWN-ISSUES.md). |
 | C12 | A shared failure skipped sound batches | Fixed | [A skip needs other batches that work](trouble-in-every-group-costs-sound-batches.md). W19 has the rest. |

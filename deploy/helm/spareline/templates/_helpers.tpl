@@ -20,7 +20,8 @@ labels: {{- include "spareline.labels" . | nindent 2 }}
 {{/* Not toToml, which writes whole numbers as 4.0. */}}
 {{- define "spareline.config" -}}
 [run]
-{{- range $key, $value := merge (deepCopy .Values.run) (dict "name" .Release.Name) }}
+{{- $timeouts := dict "notice_s" (int .Values.terminationGracePeriodSeconds) }}
+{{- range $key, $value := merge (deepCopy .Values.run) (dict "name" .Release.Name "timeouts" $timeouts) }}
 {{- if kindIs "map" $value }}
 {{- range $inner, $it := $value }}
 {{ $key }}.{{ $inner }} = {{ toJson $it }}
