@@ -27,6 +27,7 @@ TORCHTITAN_TESTS := --disable-plugin-autoload -p xdist python/tests/test_torchti
 MEGATRON := $(CURDIR)/$(VENV)/megatron
 ON_MEGATRON := PYTHONPATH=$(MEGATRON) TORCHDYNAMO_DISABLE=1 testing/fakegpu/run env
 MEGATRON_TESTS := python/tests/test_megatron.py python/tests/test_torchao.py
+MAKE_BUILT := $(MAKE) --old-file=build --old-file=extension
 IS_LARGE_MACHINE := $(shell test $$(nproc) -ge 24 && echo yes)
 # The tests with "cuda" or "gpu" in their names run on a model of CUDA and NCCL.
 FAKEGPU_TESTS := testing/fakegpu/run env $(PYTEST) --maxprocesses=8 -k 'cuda or gpu' \
@@ -39,7 +40,8 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch test-struck-loops \
 	test-open-bugs test-fixed-bugs test-promises test-promises-short test-older-torch-short \
 	test-ports test-wheel fuzz build extension release environments wheel docs lint licenses \
-	advisories format golden test-kubernetes test-stores test-simulated test-megatron test-megatron-full
+	advisories format golden test-kubernetes test-stores test-simulated test-megatron test-megatron-full \
+	test-processes
 
 quick: build extension
 	$(MAKE) --jobs=3 --keep-going --output-sync --old-file=extension lint quick-rust quick-python
@@ -55,12 +57,15 @@ quick-python: extension
 	$(PYTEST) --quiet -rfE --numprocesses=$$(nproc) -m 'not e2e or quick' python/tests
 
 test: build extension $(TORCHTITAN)/.ready $(MEGATRON)/.ready
+	$(MAKE_BUILT) --jobs=2 --output-sync=line test-processes test-simulated
+
+test-processes: build extension
 # The two patterns match all but `simulated`.
 	$(CARGO_TEST) --no-fail-fast --lib --bins --test '[!s]*' --test 's[!i]*'
 	$(CARGO_TEST) --no-fail-fast --doc
-	$(MAKE) --jobs=2 --old-file=build --old-file=extension --output-sync test-python test-simulated
+	$(MAKE_BUILT) test-python
 # Each of these ends with a few long runs, which leave most of a large machine idle.
-	$(MAKE) --jobs=$(if $(IS_LARGE_MACHINE),4,1) --old-file=build --old-file=extension --output-sync \
+	$(MAKE_BUILT) --jobs=$(if $(IS_LARGE_MACHINE),4,1) --output-sync \
 		test-fakegpu test-torchtitan test-megatron test-deploy
 
 # The Rust tests start an S3 server from the environment.
@@ -212,6 +217,8 @@ build:
 extension: $(VENV)/.ready
 	$(PYO3) cargo build $(WORKSPACE) --lib --bins --examples
 	install --compare $(TARGET)/debug/libspareline_python.so python/spareline/_native.abi3.so
+# Each of the tests' interpreters would compile the package anew if it may not write bytecode.
+	python -m compileall -q python/spareline
 
 # The command, with the features that the wheel has, so that the two share a build.
 release:
