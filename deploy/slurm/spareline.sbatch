@@ -68,16 +68,25 @@ record() {
     sync "$run_dir"
 }
 
+# The file system that holds a path, or would hold it.
+device_of() {
+    local path=$1
+    while [[ ! -e $path ]]; do path=$(dirname -- "$path"); done
+    stat --dereference --format %d -- "$path"
+}
+
 # Runs that share a node must not share a folder on it. So the folder's name follows a RUN_DIR that
-# is renamed, and neither a copy nor a new run at the former path gets it.
+# is renamed or moved, and neither a copy nor a new run at the former path gets it.
 choose_local_dir() {
     local file=$run_dir/local-folder name='' inode='' path='' here
     here=$(stat --dereference --format %i "$run_dir")
     if [[ -e $file ]]; then
         read -r name inode path <"$file"
-        # A copy on another file system may have the same inode.
-        [[ $path -ef $run_dir ]] ||
-            { [[ $inode == "$here" ]] && ! grep -qsF -- "$name" "$path/local-folder"; } || name=
+        if [[ ! $path -ef $run_dir ]]; then
+            # Only a move to another file system changes the inode.
+            [[ $inode == "$here" || $(device_of "$path") != "$(device_of "$run_dir")" ]] || name=
+            ! grep -qsF -- "$name" "$path/local-folder" || name=
+        fi
     elif [[ -e $run_dir/initialized ]]; then
         # An earlier release has begun this run.
         name=$(sha256sum <<<"$run_dir" | cut -c1-12)

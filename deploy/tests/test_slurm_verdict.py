@@ -11,6 +11,7 @@ import sys
 import tempfile
 from contextlib import suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import pytest
 
@@ -108,6 +109,19 @@ def test_a_renamed_run_keeps_its_local_folders_and_shares_them_with_no_other(job
     assert local_folders_after_a_job(first.rename(tmp_path / "renamed")) == 1
     assert local_folders_after_a_job(copy) == 2
     assert local_folders_after_a_job(first) == 3
+
+
+def test_a_run_that_is_moved_to_another_file_system_keeps_its_local_folders(job, tmp_path):
+    first, local = tmp_path / "run", tmp_path / "local"
+    (first / "run.toml").write_text('[run]\ngroups = 2\nparameters = 1000\nstore = "store"\n')
+    assert job(f"{HOST} --steps 5") == 0
+    with TemporaryDirectory(dir="/dev/shm") as other:
+        if os.stat(other).st_dev == first.stat().st_dev:
+            pytest.skip("the tests' folder is in /dev/shm")
+        assert job(f"{HOST} --steps 5", run=shutil.copytree(first, Path(other, "copy"))) == 0
+        assert len(list(local.iterdir())) == 2
+        assert job(f"{HOST} --steps 5", run=shutil.move(first, Path(other, "moved"))) == 0
+        assert len(list(local.iterdir())) == 2
 
 
 def test_a_job_that_cannot_start_does_not_inherit_the_last_ones_success(job):

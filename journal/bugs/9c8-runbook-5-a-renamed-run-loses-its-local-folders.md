@@ -8,6 +8,6 @@
 
 **Fix.** The name is kept in the run's file `local-folder`, with the folder's inode and path. A copy and a new run get a random name, since a hash would give a new run at the old path the renamed one's folders. A run of an earlier release keeps its hash.
 
-**Test.** `test_a_renamed_run_keeps_its_local_folders_and_shares_them_with_no_other` in `deploy/tests/test_slurm_verdict.py`.
+**Test.** `test_a_renamed_run_keeps_its_local_folders_and_shares_them_with_no_other` and the test after it, in `deploy/tests/test_slurm_verdict.py`.
 
-**Cost and limits.** A move to another file system looks like a copy, unless a link stays at the old path. A run of an earlier release needs one job before it is renamed.
+**Cost and limits.** A folder on another file system takes the name over if the old path no longer has it. That cannot be told from a copy whose original was then renamed; the move is far more common, and mistaking it rolled back durable steps. A run of an earlier release needs one job before it is renamed.
