@@ -265,9 +265,10 @@ fn a_changed_manifest_fails_a_live_verify_and_a_start_from_the_store() {
     let manifest = last_in(last_in(dir.join("store"))).join("manifest.json");
     let text = fs::read_to_string(&manifest).unwrap();
     fs::write(&manifest, text.replace("\"seed\":0", "\"seed\":1")).unwrap();
-    assert!(output(dir, "checkpoint verify --config run.toml", 1).contains("checksum is wrong"));
     let start = "coordinator --config run.toml --name c0 --dir new --from-store store";
     assert!(output(dir, start, 2).contains("checksum is wrong"));
+    // This comes last, because the run repairs what it finds.
+    assert!(output(dir, "checkpoint verify --config run.toml", 1).contains("checksum is wrong"));
 }
 
 fn copy_folder(from: &Path, to: &Path) {
