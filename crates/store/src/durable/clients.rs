@@ -6,6 +6,8 @@ use futures_util::StreamExt;
 use object_store::{Error, ObjectStore, Result, path::Path, prefix::PrefixStore};
 use tokio::sync::OnceCell;
 
+use super::pulse::Pulse;
+
 pub(super) struct Clients {
     pub objects: Arc<dyn ObjectStore>,
     /// The same objects, through a client that waits for as long as a shard's bytes take.
@@ -30,11 +32,12 @@ pub(super) struct Root {
     /// that they have begun stays there.
     encoded: Option<Clients>,
     is_encoded: OnceCell<bool>,
+    pub pulse: Pulse,
 }
 
 impl Root {
     pub fn new(named: Clients) -> Self {
-        Self { named, encoded: None, is_encoded: OnceCell::new() }
+        Self { named, encoded: None, is_encoded: OnceCell::new(), pulse: Pulse::default() }
     }
 
     pub fn in_bucket(bucket: &Clients, prefix: &str) -> Self {
@@ -47,6 +50,7 @@ impl Root {
     }
 
     pub async fn clients(&self) -> Result<&Clients> {
+        self.pulse.note_request();
         let Some(encoded) = &self.encoded else { return Ok(&self.named) };
         let look = || async {
             match encoded.has_objects().await {

@@ -1,6 +1,6 @@
 //! Finding checkpoints, in a live run or in a store, and getting at their shards.
 
-use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, pin::pin, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
@@ -8,7 +8,7 @@ use spareline_coordinator::status::{Condition, Detail};
 use spareline_net::Network;
 use spareline_protocol::{HostId, Manifest, Origin, Refusal, RunId, Shard, Step};
 use spareline_store::{RateLimit, Store, StoreError, fetch_remote};
-use tokio::{sync::OnceCell, task::spawn_blocking, time::timeout};
+use tokio::{sync::OnceCell, time::timeout};
 
 use crate::options;
 
@@ -133,12 +133,17 @@ impl Locator {
     /// If a run's id has been `chosen`, no other run is read. Otherwise it passes over the runs of
     /// users who may not write to the store.
     pub async fn of_store(location: &str, chosen: Option<&str>) -> anyhow::Result<Self> {
-        let (store, mut locator) = (Store::open(location)?, Self::default());
-        let context = || format!("cannot read the store {location}");
-        let runs = store.runs().await.with_context(context)?;
+        let store = Store::open_unless_silent(location).await?;
+        let listed = store.unless_silent(Self::list(&store, chosen)).await;
+        let locator = listed.with_context(|| format!("cannot read the store {location}"))?;
+        Ok(Self { store: Ok(store).into(), ..locator })
+    }
+
+    async fn list(store: &Store, chosen: Option<&str>) -> anyhow::Result<Self> {
+        let (runs, mut locator) = (store.runs().await?, Self::default());
         let by_id = runs.iter().copied().find(|it| chosen == Some(it.to_string().as_str()));
         for run in by_id.map_or(runs, |it| vec![it]) {
-            if by_id.is_none() && store.is_foreign(run).await.with_context(context)? {
+            if by_id.is_none() && store.is_foreign(run).await? {
                 eprintln!(
                     "passing over the run {run}: its owner may not write to this store, and is not in \
                      SPARELINE_STORE_USERS"
@@ -150,7 +155,7 @@ impl Locator {
                 errors.push((None, error));
                 None
             });
-            for (step, manifest) in manifests(&store, run).await.with_context(context)? {
+            for (step, manifest) in manifests(store, run).await? {
                 match manifest {
                     Ok(manifest) => locator.checkpoints.push(Found {
                         is_abandoned: record
@@ -184,15 +189,15 @@ impl Locator {
                 may_pass: matches!(error, StoreError::Unavailable(_)),
             }));
         }
-        Ok(Self { store: Ok(store).into(), ..locator })
+        Ok(locator)
     }
 
     /// The store, or why it cannot be opened. A live run's is opened only now, because its mount may
     /// be absent or hang, and the hosts' disks may be enough.
     pub async fn store(&self) -> Result<&Store, &String> {
         let open = async || {
-            let location = self.store_location.clone().ok_or("the run has no store")?;
-            let mut opening = spawn_blocking(move || Store::open(&location));
+            let location = self.store_location.as_ref().ok_or("the run has no store")?;
+            let mut opening = pin!(Store::open_unless_silent(location));
             let opened = match timeout(STORE_SLOW_AFTER, &mut opening).await {
                 Ok(opened) => opened,
                 Err(_) => {
@@ -200,7 +205,7 @@ impl Locator {
                     opening.await
                 }
             };
-            opened.map_err(|error| error.to_string())?.map_err(|why| why.cause)
+            opened.map_err(|why| why.cause)
         };
         self.store.get_or_init(open).await.as_ref()
     }
@@ -334,7 +339,7 @@ impl Locator {
             && found.in_store
             && let Ok(store) = self.store().await
         {
-            return Ok(store.download(found.run, shard, &RateLimit::unlimited()).await?);
+            return Ok(download(store, found.run, shard).await?);
         }
         Ok(from_hosts?)
     }
@@ -371,6 +376,10 @@ async fn manifests(
         ensure!(listed.last() >= before.last(), "checkpoints have vanished while it was read");
     }
     bail!("its checkpoints are replaced faster than they can be read")
+}
+
+pub async fn download(store: &Store, run: RunId, shard: &Shard) -> Result<Bytes, StoreError> {
+    store.unless_silent(store.download(run, shard, &RateLimit::unlimited())).await
 }
 
 pub fn describe(shard: &Shard) -> String {

@@ -76,8 +76,8 @@ impl FromStore {
     }
 
     async fn may_mean(&self, location: &str, origin: &Origin, dir: &Path) -> bool {
-        let record = match Store::open(location) {
-            Ok(store) => store.record(origin.run).await.ok().flatten(),
+        let record = match Store::open_unless_silent(location).await {
+            Ok(store) => store.unless_silent(store.record(origin.run)).await.ok().flatten(),
             Err(_) => None,
         };
         let is_id = |run: &str| run.len() == 16 && u64::from_str_radix(run, 16).is_ok();
@@ -148,7 +148,8 @@ impl FromStore {
 
     /// See [`Origin::rewind`].
     async fn find_rewind(&self, origin: &Origin) -> anyhow::Result<Option<Step>> {
-        let record = match Store::open(&origin.store)?.record(origin.run).await {
+        let store = Store::open_unless_silent(&origin.store).await?;
+        let record = match store.unless_silent(store.record(origin.run)).await {
             Ok(Some(record)) => record,
             // The search has warned of a damaged one, and has insisted on --from-step.
             Ok(None) | Err(StoreError::Damaged(_)) => return Ok(None),

@@ -7,10 +7,10 @@ use std::{
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use spareline_protocol::{Command, Refusal, RunId, Shard, Step};
-use spareline_store::{RateLimit, StoreError, check_local, check_remote};
+use spareline_store::{StoreError, check_local, check_remote};
 
 use super::{
-    locator::{Found, Holder, Location, Locator, Unreadable, describe},
+    locator::{Found, Holder, Location, Locator, Unreadable, describe, download},
     progress_bar::bytes_bar,
 };
 use crate::{exit::Exit, options::Cluster};
@@ -145,7 +145,7 @@ pub async fn verify_without_hosts(
         }
         let store = if found.in_store { locator.store().await.ok() } else { None };
         let problem = match store {
-            Some(store) => match store.download(found.run, shard, &RateLimit::unlimited()).await {
+            Some(store) => match download(store, found.run, shard).await {
                 Ok(_) => return Ok(()),
                 Err(error) => error.to_string(),
             },
@@ -165,7 +165,7 @@ pub async fn verify_without_hosts(
     Err(Refusal::new(cause, hint).into())
 }
 
-/// Before a save or a stop counts on a copy in the store, the run itself checks only its size.
+/// The run reads a copy in the store only when a command or retention counts on it.
 async fn report_damage(cluster: &Cluster, step: Step) -> anyhow::Result<()> {
     cluster.client()?.command(Command::StoreDamaged(step)).await?;
     Ok(())
@@ -191,7 +191,7 @@ async fn verify(
     // A live run's list comes from its log, but a start from the store needs the manifest.
     if found.in_store
         && let Ok(store) = locator.store().await
-        && let Err(error) = store.manifest(found.run, found.step).await
+        && let Err(error) = store.unless_silent(store.manifest(found.run, found.step)).await
     {
         is_store_damaged.update(|it| it || matches!(error, StoreError::Damaged(_)));
         problems.push((Tier::Store, error.to_string()));
@@ -225,7 +225,7 @@ async fn problems_of(
     }
     if found.in_store
         && let Ok(store) = locator.store().await
-        && let Err(error) = store.download(found.run, shard, &RateLimit::unlimited()).await
+        && let Err(error) = download(store, found.run, shard).await
     {
         is_store_damaged.update(|it| it || matches!(error, StoreError::Damaged(_)));
         problems.push((Tier::Store, error.to_string()));
