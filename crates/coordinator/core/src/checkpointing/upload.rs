@@ -160,7 +160,7 @@ impl CheckpointManager {
                 && !self.proposals.is_completing(checkpoint.step)
                 && !self.proposals.is_retiring(checkpoint.step, Tier::Disks)
         };
-        let candidates = cluster.catalog.in_tier(Tier::Disks).rev().filter(is_candidate);
+        let candidates = || cluster.catalog.in_tier(Tier::Disks).rev().filter(is_candidate);
         let begun = self.upload.as_ref().and_then(|upload| {
             let checkpoint = cluster.catalog.get(upload.step).filter(is_candidate)?;
             let mut unsent =
@@ -171,23 +171,24 @@ impl CheckpointManager {
         });
         // A job's time may end after one upload, so its last step waits for no other's shards.
         // Pins are the exception: the steps after one can be trained again, and it cannot.
-        let is_pin = |it: &Checkpoint| it.is_pinned && self.is_on_live_disks(cluster, it);
-        let last = cluster.catalog.in_tier(Tier::Disks).rfind(is_candidate).filter(|it| {
+        let is_pin = |it: &&Checkpoint| it.is_pinned && self.is_on_live_disks(cluster, it);
+        let last = candidates().next().filter(|it| {
             cluster.stopping
                 && it.is_restorable()
                 && cluster.rewinds.resumes_at(it.step) == cluster.position
                 && self.is_on_live_disks(cluster, it)
-                && !(cluster.catalog.in_tier(Tier::Disks).filter(is_candidate))
-                    .any(|other| other.step != it.step && is_pin(other))
         });
+        let urgent = last.map(|last| candidates().find(is_pin).unwrap_or(last));
         let chosen = match begun {
-            Some((checkpoint, true)) if last.is_none() || !self.is_sending(cluster) => {
+            Some((checkpoint, true))
+                if urgent.is_none() || checkpoint.is_pinned || !self.is_sending(cluster) =>
+            {
                 Some(checkpoint)
             }
-            _ if last.is_some() => last,
+            _ if urgent.is_some() => urgent,
             _ => {
                 let ready: Vec<_> =
-                    candidates.filter(|it| self.is_on_live_disks(cluster, it)).collect();
+                    candidates().filter(|it| self.is_on_live_disks(cluster, it)).collect();
                 // A pinned checkpoint takes up disk space until it is in the store, so it goes first.
                 let next = ready.iter().find(|it| it.is_pinned).or(ready.first()).copied();
                 next.filter(|next| {

@@ -497,6 +497,18 @@ fn a_stop_does_not_drop_the_upload_of_a_pin() {
 }
 
 #[test]
+fn a_stop_uploads_nothing_but_pins_before_its_last_step() {
+    let mut rig = Rig::new(2, 1);
+    rig.narrow_store = Duration::from_secs(25);
+    rig.run_to(25);
+    rig.catalog.set_pinned(Step(20), true);
+    rig.run_to(30);
+    (rig.paused, rig.stopping) = (true, true);
+    rig.wait(600);
+    assert_eq!(rig.durable, [20, 30]);
+}
+
+#[test]
 fn a_full_store_is_scrubbed_and_swept_although_an_upload_waits() {
     let mut rig = Rig::new(2, 1);
     (rig.spec.store_mbit, rig.store_quota) = (8, Some(3));
