@@ -10,4 +10,8 @@
 
 **Test.** `a_checkpoint_that_has_outlived_the_commits_of_an_accepted_loss_is_pinned` in `crates/coordinator/core/src/checkpointing/tests/races.rs`.
 
-**Cost and limits.** The operator has to unpin what is not wanted. By reading, a lost pin is still not made good if no host finds the checkpoint in a tier in which the old log lists it, as when only the lost entries had uploaded it.
+**Cost and limits.** The operator has to unpin what is not wanted.
+
+**A second way.** The lost entries had uploaded the pin and taken it off the disks, where alone the old log listed it. Nobody found it, so it expired and was swept. The same followed if the store was down at the first look.
+Hosts now look for it in the store too, until that answers, and retention waits. The test is `a_pin_that_only_the_lost_commits_had_uploaded_is_found_in_the_store`.
+No look is made for a copy that the old log has retired from the store or labelled as damaged.

@@ -41,7 +41,7 @@ impl CheckpointManager {
     /// Has hosts look for the checkpoints that an accepted loss or a move of the store has left in doubt.
     fn seek_unseen(&mut self, cluster: &ClusterView) {
         for checkpoint in cluster.catalog.iter() {
-            let (step, [on_disks, in_store]) = (checkpoint.step, checkpoint.is_unseen());
+            let (step, [on_disks, _]) = (checkpoint.step, checkpoint.is_unseen());
             if on_disks && self.is_on_live_disks(cluster, checkpoint) {
                 self.proposals.add(CatalogEntry::Seen { step, tier: Tier::Disks });
             }
@@ -50,10 +50,7 @@ impl CheckpointManager {
                 CatalogEntry::Incomplete { step },
                 CatalogEntry::Unanswered { step },
             ];
-            if in_store
-                && checkpoint.is_durable()
-                && !answers.iter().any(|it| self.proposals.has(it))
-            {
+            if checkpoint.awaits_look() && !answers.iter().any(|it| self.proposals.has(it)) {
                 self.unconfirmed.insert(step);
             }
         }

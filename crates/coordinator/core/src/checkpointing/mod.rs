@@ -390,6 +390,7 @@ impl CheckpointManager {
         self.tidy_after_search(cluster, actions);
         self.scan_disks(now, cluster, actions);
         self.advance_confirmation(now, cluster);
+        self.seek_lost_pins(now, cluster);
         self.advance_upload(now, cluster);
         self.jobs.send(cluster, actions);
         self.proposals.send(now, actions);

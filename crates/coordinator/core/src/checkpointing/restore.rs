@@ -128,7 +128,7 @@ impl CheckpointManager {
         let has_lapsed = self.search.as_ref().is_some_and(|search| has_lapsed(now, search));
         if has_lapsed || purpose == Purpose::Restore && !self.is_restoring(cluster) {
             self.search = None;
-            self.forget_reads();
+            self.forget_reads(cluster);
         }
         let search = self.search.get_or_insert_with(|| Search { began: now, ..Search::default() });
         (search.last_asked, search.purpose, search.wait) = (now, purpose, None);
@@ -460,16 +460,17 @@ impl CheckpointManager {
             actions.extend(hosts.map(|host| CheckpointAction::Tell(host, free.clone())));
         }
         if self.search.is_none() {
-            self.forget_reads();
+            self.forget_reads(cluster);
             self.jobs.cancel(|_, job| matches!(job, Job::Download { .. }));
         }
     }
 
-    fn forget_reads(&mut self) {
+    fn forget_reads(&mut self, cluster: &ClusterView) {
         self.store_down_since = None;
         self.bad_in_store.clear();
         self.doubted.clear();
-        self.sought_uploads.clear();
+        self.sought_uploads
+            .retain(|&step, _| cluster.catalog.get(step).is_some_and(|it| it.may_have_lost_pin));
     }
 }
 

@@ -1,7 +1,8 @@
 //! Looks in the store for a checkpoint that the log lists only on the disks.
 //!
 //! The log hears of an upload after its manifest is written. If the job is killed in between, and the
-//! next one lacks its disks, only the store can show that the checkpoint is not lost.
+//! next one lacks its disks, only the store can show that the checkpoint is not lost. The same holds for an
+//! upload whose entry is among those of an accepted loss.
 
 use spareline_protocol::{Job, Now, Outcome, Step};
 
@@ -45,6 +46,18 @@ impl CheckpointManager {
             self.assign_store_job(now, cluster, job);
         }
         matches!(sought, SoughtUpload::AskedAt(at) if now < at + cluster.timeouts().holder_wait)
+    }
+
+    /// Whether the entries of an accepted loss may have pinned and uploaded this checkpoint. Retention
+    /// waits for the store's answer, because the sweep would remove that upload.
+    pub(super) fn may_be_lost_pin(&self, cluster: &ClusterView, checkpoint: &Checkpoint) -> bool {
+        checkpoint.may_have_lost_pin && self.may_be_uploaded(cluster, checkpoint)
+    }
+
+    pub(super) fn seek_lost_pins(&mut self, now: Now, cluster: &ClusterView) {
+        for checkpoint in cluster.catalog.iter().filter(|it| it.may_have_lost_pin) {
+            self.seek_upload(now, cluster, checkpoint);
+        }
     }
 
     pub(super) fn on_upload_sought(&mut self, step: Step, outcome: &Outcome) {

@@ -430,3 +430,27 @@ fn a_checkpoint_that_has_outlived_the_commits_of_an_accepted_loss_is_pinned() {
     rig.wait(5);
     assert!(rig.catalog.get(Step(10)).is_some_and(|it| it.is_pinned && it.is_durable()));
 }
+
+#[test]
+fn a_pin_that_only_the_lost_commits_had_uploaded_is_found_in_the_store() {
+    for (is_listed_in_store, has_outage) in [(false, false), (false, true), (true, true)] {
+        let mut rig = Rig::new(2, 1);
+        rig.store.is_down = !is_listed_in_store;
+        rig.run_to(15);
+        rig.wait(5);
+        let old = rig.catalog.clone();
+        rig.store.is_down = false;
+        rig.wait(5);
+        rig.shard_stores.iter_mut().for_each(|it| it.shards.clear());
+        (rig.catalog, rig.store.is_down) = (old, has_outage);
+        let (step, log_id) = (Step(16), Default::default());
+        rig.catalog.note_divergence(Divergence { step, log_id, is_loss: true, kept: Vec::new() });
+        rig.fail_over();
+        rig.run_to(55);
+        rig.store.is_down = false;
+        rig.run_to(155);
+        rig.wait(5);
+        let is_kept = rig.catalog.get(Step(10)).is_some_and(|it| it.is_pinned && it.is_durable());
+        assert!(is_kept, "{is_listed_in_store} {has_outage}");
+    }
+}
