@@ -9,3 +9,5 @@ Ids: 9c8-K53. It was a known issue.
 **Tests.** `keys_that_are_renewed_in_their_file_reach_an_open_client`.
 
 **Cost.** A process that has that variable and an instance's role now uses the file, as AWS's tools do.
+
+**A file that came late** was never read, because a client that found no keys at its start took the role for good. The role now serves only until the file has keys. The same test covers that.

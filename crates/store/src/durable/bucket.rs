@@ -74,26 +74,30 @@ macro_rules! configured {
 /// checkpoint. All of them can delete one object at a time.
 fn s3(bucket: &str, settings: Settings) -> Result<AmazonS3Builder> {
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-    let (mut builder, mut trusting) = (builder.with_disable_bulk_delete(true), Trusting::default());
+    let (builder, mut trusting) = (builder.with_disable_bulk_delete(true), Trusting::default());
     let variable = |name: &str| {
         let given = settings.iter().rfind(|it| it.0 == name).map(|it| it.1.to_owned());
         given.or_else(|| env::var(name).ok()).filter(|it| !it.is_empty())
     };
     let settings = settings.iter().filter(|it| !OWN_VARIABLES.contains(&it.0));
-    // The order of precedence is that of AWS's tools.
-    if variable("AWS_ACCESS_KEY_ID").or(variable("AWS_WEB_IDENTITY_TOKEN_FILE")).is_none()
-        && let Some(path) = variable(KEY_FILE)
-        && let Some(file) = KeyFile::open(path, variable(PROFILE).unwrap_or("default".into()))
-    {
-        builder = builder.with_credentials(Arc::new(file));
-    }
     if let Some(path) = variable(CA_BUNDLE) {
         trusting = Trusting::read(&path).map_err(|why| Error::Generic {
             store: "S3",
             source: format!("cannot use {path} as {CA_BUNDLE}: {why}").into(),
         })?;
     }
-    configured!(builder, trusting, settings, AmazonS3ConfigKey, Endpoint, S3Endpoint)
+    let builder: Result<AmazonS3Builder> =
+        configured!(builder, trusting, settings, AmazonS3ConfigKey, Endpoint, S3Endpoint);
+    let mut builder = builder?;
+    // The order of precedence is that of AWS's tools.
+    if variable("AWS_ACCESS_KEY_ID").or(variable("AWS_WEB_IDENTITY_TOKEN_FILE")).is_none()
+        && let Some(path) = variable(KEY_FILE)
+    {
+        let role = builder.clone().build().map(|it| it.credentials().clone()).ok();
+        let profile = variable(PROFILE).unwrap_or("default".into());
+        builder = builder.with_credentials(Arc::new(KeyFile::open(path, profile, role)));
+    }
+    Ok(builder)
 }
 
 /// Makes clients that trust these authorities, and the system's. `with_client_options` would drop
@@ -163,7 +167,6 @@ mod tests {
                 "[{profile}]\naws_access_key_id = a\naws_secret_access_key = b\naws_session_token = {token}\n"
             )
         };
-        fs::write(&file, keys("lab", "old")).unwrap();
         let settings = [
             (KEY_FILE, file.path().to_str().unwrap()),
             (PROFILE, "lab"),
@@ -171,12 +174,16 @@ mod tests {
             ("AWS_SECRET_ACCESS_KEY", ""),
             ("AWS_WEB_IDENTITY_TOKEN_FILE", ""),
             ("AWS_ENDPOINT_URL", "http://127.0.0.1:1"),
+            ("AWS_METADATA_ENDPOINT", "http://127.0.0.1:1"),
         ];
         open("s3", "bucket", &settings).unwrap().unwrap();
         let client = s3("bucket", &settings).unwrap().build().unwrap();
-        for (text, token) in
-            [(String::new(), "old"), (keys("default", "other") + &keys("lab", "new=="), "new==")]
-        {
+        // The file gets its first keys only after the client has been opened.
+        for (text, token) in [
+            (keys("lab", "old"), "old"),
+            (String::new(), "old"),
+            (keys("default", "other") + &keys("lab", "new=="), "new=="),
+        ] {
             fs::write(&file, text).unwrap();
             let keys = client.credentials().get_credential().await.unwrap();
             assert_eq!(keys.token.as_deref(), Some(token));

@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, fs, sync::Arc};
 
 use async_trait::async_trait;
-use object_store::{CredentialProvider, aws::AwsCredential};
+use object_store::{
+    CredentialProvider,
+    aws::{AwsCredential, AwsCredentialProvider},
+};
 use parking_lot::Mutex;
 
 use crate::blocking::blocking;
@@ -13,17 +16,18 @@ pub(super) struct KeyFile {
     path: String,
     profile: String,
     /// These serve while the file is being rewritten.
-    latest: Mutex<Arc<AwsCredential>>,
+    latest: Mutex<Option<Arc<AwsCredential>>>,
+    /// It serves until the file first has keys for this profile.
+    role: Option<AwsCredentialProvider>,
 }
 
 impl KeyFile {
-    /// `None` unless the file has keys for this profile, so that a role can still be used.
-    pub fn open(path: String, profile: String) -> Option<Self> {
-        let Some(keys) = read(&path, &profile) else {
+    pub fn open(path: String, profile: String, role: Option<AwsCredentialProvider>) -> Self {
+        let keys = read(&path, &profile);
+        if keys.is_none() {
             tracing::warn!("{path} has no keys for the profile {profile}");
-            return None;
-        };
-        Some(Self { path, profile, latest: Mutex::new(keys) })
+        }
+        Self { path, profile, latest: Mutex::new(keys), role }
     }
 }
 
@@ -34,9 +38,17 @@ impl CredentialProvider for KeyFile {
     async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
         let (path, profile) = (self.path.clone(), self.profile.clone());
         if let Some(keys) = blocking(move || read(&path, &profile)).await {
-            *self.latest.lock() = keys;
+            *self.latest.lock() = Some(keys);
         }
-        Ok(self.latest.lock().clone())
+        let latest = self.latest.lock().clone();
+        match (latest, &self.role) {
+            (Some(keys), _) => Ok(keys),
+            (None, Some(role)) => role.get_credential().await,
+            (None, None) => {
+                let source = format!("{} has no keys", self.path).into();
+                Err(object_store::Error::Generic { store: "S3", source })
+            }
+        }
     }
 }
 
