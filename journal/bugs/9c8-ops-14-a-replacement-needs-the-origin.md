@@ -11,3 +11,5 @@ Ids: 9c8-ops-14. It was found by the independent test of operations.
 **Tests.** `a_run_that_lost_every_disk_goes_on_only_from_its_store`.
 
 **Cost.** A mistyped `--from-store` is refused only once the others have been asked.
+
+**After a restart of all,** the replacements failed again, because none answered the others. A coordinator whose own log shows an origin now needs no answer. The same test covers that.

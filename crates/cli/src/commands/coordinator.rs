@@ -3,7 +3,7 @@ use std::net::SocketAddr;
 use spareline_coordinator::{
     Config, Server,
     admin::Client,
-    resized_groups,
+    has_logged_origin, resized_groups,
     status::{Detail, Status},
 };
 use spareline_net::{Network, Role, Security};
@@ -87,10 +87,12 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     runtime::block_on(async {
         if let Err(error) = from_store.apply(&mut config.spec, &config.dir).await {
             // Only a new run needs its origin to be found. A replacement gets it with the log.
-            if FromStore::is_remembered(&config.dir) || run_of_others(&config).await.is_none() {
+            if FromStore::is_remembered(&config.dir)
+                || !has_logged_origin(&config.dir) && run_of_others(&config).await.is_none()
+            {
                 return Err(error);
             }
-            tracing::info!("--from-store is ignored, since the other coordinators have the run");
+            tracing::info!("--from-store is ignored, since the run has begun");
         }
         if config.spec.min_groups > config.resized_groups.unwrap_or(config.spec.groups) {
             let groups = run_of_others(&config).await.map(|it| it.groups);

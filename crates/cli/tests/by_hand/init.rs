@@ -163,6 +163,11 @@ fn a_run_that_lost_every_disk_goes_on_only_from_its_store() {
     wipe(&mut cluster, &["c2"]);
     cluster.start_with("c2", "--from-store store --from-run cleared-away");
     eventually("c2 has caught up", || cluster.get("c2", "/readyz").filter(|it| it.0 == 200));
+
+    // Its own log is enough from then on, if no other coordinator answers.
+    cluster.kill(&COORDINATORS);
+    cluster.start_with("c2", "--from-store store --from-run cleared-away");
+    eventually("c2 serves", || cluster.get("c2", "/healthz"));
 }
 
 /// Every coordinator comes back with a backup that was made after a stop, and the run had gone on

@@ -283,20 +283,28 @@ fn load(path: &Path) -> Result<(Database, SavedLog), OpenError> {
     Ok((database, SavedLog { image, label }))
 }
 
-/// Refuses a log of another format. Opening a file would repair it, so this opens a copy in memory.
-/// Any other trouble is left to [`Disk::open`].
+/// Refuses a log of another format, and changes nothing. Any other trouble is left to [`Disk::open`].
 pub fn check_format(folder: &Path) -> Result<(), Refusal> {
-    let path = folder.join(FILE);
-    let read = || -> Result<_, redb::Error> {
-        let (bytes, copy) = (fs::read(&path)?, InMemoryBackend::new());
-        copy.set_len(bytes.len() as u64)?;
-        copy.write(0, &bytes)?;
-        read_single(&Database::builder().create_with_backend(copy)?.begin_read()?, FORMAT)
-    };
-    match catch_unwind(read) {
-        Ok(Ok(Some(format))) if format != FORMAT_VERSION => Err(other_format(&path, format)),
+    match peek(folder, FORMAT) {
+        Some(format) if format != FORMAT_VERSION => Err(other_format(&folder.join(FILE), format)),
         _ => Ok(()),
     }
+}
+
+/// Whether the folder has the log of a run that began from a checkpoint. It changes nothing.
+pub fn has_logged_origin(folder: &Path) -> bool {
+    peek(folder, LABEL).is_some_and(|label: RunLabel| label.spec.origin.is_some())
+}
+
+/// Reads a value of the log, if it can. Opening a file would repair it, so this opens a copy in memory.
+fn peek<T: DeserializeOwned>(folder: &Path, table: Single) -> Option<T> {
+    let read = || -> Result<_, redb::Error> {
+        let (bytes, copy) = (fs::read(folder.join(FILE))?, InMemoryBackend::new());
+        copy.set_len(bytes.len() as u64)?;
+        copy.write(0, &bytes)?;
+        read_single(&Database::builder().create_with_backend(copy)?.begin_read()?, table)
+    };
+    catch_unwind(read).ok()?.ok()?
 }
 
 fn other_format(path: &Path, format: u32) -> Refusal {

@@ -35,6 +35,7 @@ mod upgrade;
 
 #[cfg(fuzzing)]
 pub use disk::Disk;
+pub use disk::has_logged_origin;
 pub use first_origin::first_origin;
 pub use grown::resized_groups;
 pub use place::{assume_former_place, check_place};
