@@ -317,10 +317,18 @@ async fn wait_for_hold(options: &Options, after: Step) -> anyhow::Result<()> {
 
 async fn stop(options: &Options, command: spareline_protocol::Command) -> anyhow::Result<()> {
     let client = options.cluster.client()?;
-    let before = if options.wait { Some(client.status(Detail::Hosts).await?) } else { None };
+    let detail = if options.wait { Detail::Hosts } else { Detail::Summary };
+    let before = client.status(detail).await?;
+    let is_plain = command == spareline_protocol::Command::Stop;
     client.command(command).await?;
     eprintln!("the run will save and stop");
-    if let Some(before) = before {
+    if is_plain && may_await_hosts(&before) {
+        eprintln!(
+            "too few hosts are running, so it first waits up to `final_save_s` for absent ones; \
+             `spareline stop --now` ends that wait, and may leave the last step unsaved"
+        );
+    }
+    if options.wait {
         let status = options.watch(|status| status.state == State::Stopped).await?;
         check_saved(&status)?;
         if may_be_unchecked(&before, &status) || status.checkpoints.is_confirming_store {
@@ -329,6 +337,14 @@ async fn stop(options: &Options, command: spareline_protocol::Command) -> anyhow
         eprintln!("{}: {}", status.state, status.summary);
     }
     Ok(())
+}
+
+/// Whether the last step is unsaved, and the live hosts are too few for a quorum.
+fn may_await_hosts(status: &Status) -> bool {
+    status.current
+        && !matches!(status.state, State::Stopped | State::Halted)
+        && status.checkpoints.shortfall(status.step).is_some()
+        && status.host_counts.live() < status.min_groups * status.hosts_per_group
 }
 
 /// Sees that the store records a rewind that has been logged.

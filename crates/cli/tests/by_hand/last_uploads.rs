@@ -67,3 +67,13 @@ fn verify_does_not_pass_a_pin_that_it_cannot_read() {
     cluster.run(&format!("checkpoint pin {}", stored + 1));
     assert_eq!(cluster.try_run("checkpoint verify").status.code(), Some(1));
 }
+
+#[test]
+fn a_stop_that_waits_for_absent_hosts_says_so() {
+    let mut cluster = training();
+    fs::rename(cluster.path("store"), cluster.path("away")).unwrap();
+    cluster.until_whole();
+    cluster.kill(&HOSTS);
+    cluster.until("no host is left", |it| it.current && it.host_counts.live() == 0);
+    assert!(String::from_utf8_lossy(&cluster.try_run("stop").stderr).contains("stop --now"));
+}
