@@ -13,6 +13,6 @@ Ids: 9c8-K70. It was a known issue. So was 9c8-K5, which has the same cause.
 **Cost.** Those checkpoints do not survive the loss of that disk together with the store.
 
 **Without a store.** A save now has a deadline: `boot_wait_s`, at least five times `final_save_s`, and one interval. After it, no step commits while live hosts try to copy that save. This frees a full link, and pauses a group that is cut off until the cut heals.
-A hold or a stop still gets its last two steps. We first allowed one, and a stop never ended. The test is `a_cut_off_group_without_a_store_waits_for_its_overdue_checkpoint`. None stages a full link. The cost is that pause, also if the only other disk hangs.
+A hold or a stop still gets its last two steps. We first allowed one, and a stop never ended. The test is `a_cut_off_group_without_a_store_waits_for_its_overdue_checkpoint`. It also checks that the state is `paused`, which at first it was not. None stages a full link. The cost is that pause, also if the only other disk hangs.
 
 **What stays.** A worker with no live peer and no store trains on, since a pause would bring no copy. With noisy kernels it waits once the gradient log has 10,000 steps. Until the deadline, [those that try to join a cut-off group are blamed](a-cut-off-group-outlasts-a-late-one.md). An upload still yields to gradients.

@@ -215,6 +215,7 @@ fn a_cut_off_group_without_a_store_waits_for_its_overdue_checkpoint() {
         world.run_for(MINUTE * 2).unwrap();
         assert!(!trains(&mut world, 1, MINUTE * 2), "{severs}");
         assert!(world.status().unwrap().warnings.iter().any(|it| it.contains("long overdue")));
+        assert_eq!(world.status().unwrap().state.to_string(), "paused");
         if is_stopped {
             assert!(stop(&mut world).is_some());
         } else {

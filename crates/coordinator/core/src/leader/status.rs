@@ -112,6 +112,11 @@ impl Leader {
         warnings
     }
 
+    /// Whether no step commits until an overdue checkpoint has its second copies.
+    pub fn awaits_overdue_checkpoint(&self, now: Now, run_state: &RunState) -> bool {
+        self.shared.storage.is_held_by_deadline(self.view(now, run_state))
+    }
+
     /// Whether some group's stream cannot be read on. The other groups may be training.
     pub fn has_stuck_stream(&self, run_state: &RunState) -> bool {
         self.verification.stuck_stream(run_state).is_some()

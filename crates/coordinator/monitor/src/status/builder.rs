@@ -123,6 +123,7 @@ impl StatusBuilder<'_> {
         (status.state, status.summary, status.hint) = match run_state {
             Some(run_state) if self.current => (self.impasse(run_state))
                 .or_else(|| self.shard_wait(run_state))
+                .or_else(|| self.checkpoint_wait(run_state))
                 .unwrap_or_else(|| of_run(&status, run_state)),
             _ => self.of_coordinators(&status, replica.as_ref()),
         };
@@ -140,6 +141,20 @@ impl StatusBuilder<'_> {
     fn impasse(&self, run_state: &RunState) -> Option<Diagnosis> {
         let Refusal { cause, hint, .. } = self.coordinator.ok()?.0.leader()?.impasse(run_state)?;
         Some((State::Paused, cause.clone(), Some(hint.clone())))
+    }
+
+    /// The diagnosis of a run whose training waits for an overdue checkpoint.
+    fn checkpoint_wait(&self, run_state: &RunState) -> Option<Diagnosis> {
+        let (coordinator, now) = self.coordinator.ok()?;
+        let waits = run_state.phase() == Phase::Training
+            && coordinator.leader()?.awaits_overdue_checkpoint(now, run_state);
+        waits.then(|| {
+            let step = run_state.committed().next();
+            let summary = format!("step {step} waits, because a checkpoint is long overdue");
+            let hint = "check the hosts' links and disks; the run goes on once a second host has \
+                        copied that checkpoint";
+            (State::Paused, summary, Some(hint.into()))
+        })
     }
 
     /// The diagnosis of a run whose restore is waiting for the store, or for the run's origin.

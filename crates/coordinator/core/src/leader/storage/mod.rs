@@ -76,7 +76,7 @@ impl Storage {
     }
 
     /// Whether no step may commit until an overdue save has its copies. A hold or a stop gets its last steps.
-    fn is_held_by_deadline(&self, view: View) -> bool {
+    pub fn is_held_by_deadline(&self, view: View) -> bool {
         let run_state = view.run_state;
         self.checkpoints.is_copying_past_deadline()
             && !view.is_paused()
