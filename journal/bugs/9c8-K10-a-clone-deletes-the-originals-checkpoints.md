@@ -15,3 +15,6 @@ Ids: 9c8-K10, 9c8-K9. Both were known issues, and both are only narrowed.
 **Tried.** A new leader first marked the last entry that it had applied. That was of the earlier term, which the clone had too, and the clone won the store in the 5 s until the next mark.
 
 **What stays.** A clone that starts while the original is at rest [cannot be told from a volume that has moved](a-copy-on-another-machine-shares-the-store.md). To keep the checkpoints that it began with, every requeued job would have to keep its own for good. Commits of the last 5 s, and those of a run without a store, still need another witness.
+
+**Weighed, and not built.** A folder that is on another machine than before could keep all that it finds in the store until an operator says otherwise. A clone that keeps its host name, as a pod's does, would not be seen.
+And each volume that has merely moved would leave `keep_last_checkpoints` more checkpoints there for good. A token in the store does not help, because the clone has a copy of that too.

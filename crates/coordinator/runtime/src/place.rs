@@ -60,6 +60,13 @@ pub(crate) async fn settle(
     match (before, configured) {
         (Some(before), Some(wanted)) if before != wanted => {
             find(run, wanted).await.map_err(|why| lacks_the_run(&before, wanted, &why))?;
+            for original in place.originals.keys() {
+                if let Some(its) = store_of(original).filter(|its| *its == before)
+                    && find(run, &its).await.is_err()
+                {
+                    return Err(may_be_moved(folder, original, &its, wanted));
+                }
+            }
             place.former_stores.extend(logged_store.into_iter().chain([before]));
         }
         (None, Some(wanted)) if run.is_some() => {
@@ -95,10 +102,9 @@ pub fn check_place(folder: &Path, store: Option<&str>) -> Result<(), Refusal> {
     place.arrive(&folder, before.as_deref(), store)
 }
 
-/// Whether an original that can be read from here has this store, to which it may have moved since.
-fn uses_now(original: &Path, store: &str) -> bool {
-    let place = read(original).ok().flatten().filter(|it| it.folder == original);
-    place.and_then(|it| it.store).is_some_and(|its| is_same_store(&its, store))
+/// The store that an original has now, if its folder can be read from here.
+fn store_of(original: &Path) -> Option<String> {
+    read(original).ok().flatten().filter(|it| it.folder == original)?.store
 }
 
 fn inode_of(folder: &Path) -> u64 {
@@ -168,7 +174,8 @@ impl Place {
         (self.folder, self.inode, self.machine) = (folder.into(), inode, Some(here));
         let Some(store) = store else { return Ok(()) };
         let shared = self.originals.iter().find(|(original, its)| {
-            is_same_store(its, store) || before != Some(store) && uses_now(original, store)
+            let uses_now = || store_of(original).is_some_and(|its| is_same_store(&its, store));
+            is_same_store(its, store) || before != Some(store) && uses_now()
         });
         shared.map_or(Ok(()), |(original, _)| Err(shares_a_store(folder, original, store)))
     }
@@ -209,6 +216,20 @@ fn shares_a_store(folder: &Path, original: &Path, store: &str) -> Refusal {
         format!(
             "copy the store too, and give the copy's location as the store; or, if the original \
              will never run again, remove {FILE} from each coordinator's folder"
+        ),
+    )
+}
+
+fn may_be_moved(folder: &Path, original: &Path, its: &str, wanted: &str) -> Refusal {
+    let (folder, original) = (folder.display(), original.display());
+    Refusal::new(
+        format!(
+            "{folder} is a copy of {original}, whose store is no longer found in {its}. So {wanted} \
+             may be that store, and this copy would delete its checkpoints"
+        ),
+        format!(
+            "start the original first, with its store's present location; or, if it will never run \
+             again or {wanted} is a copy, remove {FILE} from each of this run's coordinators' folders"
         ),
     )
 }
@@ -292,6 +313,16 @@ mod tests {
         rig.copy("a", "b");
         assert_eq!(rig.start("a", "t").await, Ok(1));
         assert!(rig.start("b", "t").await.unwrap_err().contains("is a copy of"));
+    }
+
+    #[tokio::test]
+    async fn a_copy_does_not_get_a_moved_store_before_its_original_has_started() {
+        let rig = Rig::new().await;
+        rig.copy("a", "b");
+        fs::rename(rig.path("s"), rig.path("moved")).unwrap();
+        assert!(rig.start("b", "moved").await.unwrap_err().contains("is a copy of"));
+        assert_eq!(rig.start("a", "moved").await, Ok(1));
+        assert_eq!(rig.start("b", "t").await, Ok(1));
     }
 
     #[tokio::test]
