@@ -7,6 +7,8 @@ use spareline_protocol::{DealtBatch, GroupId, Part};
 #[derive(Clone, Default)]
 pub struct Deck {
     initial_groups: u32,
+    /// Whether the groups beyond those get no batches.
+    counts_epochs: bool,
     /// By group, how many of its batches were used or skipped.
     counts: Vec<u64>,
     /// How many batches the steps so far would have had without faults and resizes.
@@ -19,17 +21,25 @@ pub struct Deck {
 /// After a resize, the positions that are not taken go to the groups in turn.
 struct Deal {
     groups: u32,
+    /// How many of them get batches.
+    takers: u32,
     taken: BTreeSet<u64>,
     first_counts: Vec<u64>,
 }
 
 impl Deck {
-    pub fn new(groups: u32) -> Self {
-        Self { initial_groups: groups, counts: vec![0; groups as usize], ..Self::default() }
+    pub fn new(groups: u32, counts_epochs: bool) -> Self {
+        let counts = vec![0; groups as usize];
+        Self { initial_groups: groups, counts_epochs, counts, ..Self::default() }
     }
 
     pub fn groups(&self) -> u32 {
         self.deal.as_ref().map_or(self.initial_groups, |it| it.groups)
+    }
+
+    /// The groups that get batches.
+    pub fn takers(&self) -> impl Iterator<Item = GroupId> + use<> {
+        (0..self.deal.as_ref().map_or(self.initial_groups, |it| it.takers)).map(GroupId)
     }
 
     /// Each group's next batch, unless the run has been resized.
@@ -54,15 +64,15 @@ impl Deck {
         let dealt = self.deal.as_ref().and_then(|deal| {
             let turns = (batch - deal.first_counts[group.index()]) as usize;
             let mut free = (0..).filter(|position| !deal.taken.contains(position));
-            let position = free.nth(turns * deal.groups as usize + group.index())?;
-            Some(DealtBatch { position, groups: deal.groups })
+            let position = free.nth(turns * deal.takers as usize + group.index())?;
+            Some(DealtBatch { position, groups: deal.takers })
         });
         Part { group, batch, dealt, pieces: 0 }
     }
 
     /// A step begins, so every group moves past the spent batches in front of it.
     pub fn begin_step(&mut self) {
-        for group in (0..self.groups()).map(GroupId) {
+        for group in self.takers() {
             self.counts[group.index()] = self.part(group, 0).batch;
         }
     }
@@ -86,13 +96,15 @@ impl Deck {
 
     pub fn resize(&mut self, groups: u32) {
         let mut taken = self.deal.as_ref().map(|it| it.taken.clone()).unwrap_or_default();
-        for group in (0..self.groups()).map(GroupId) {
+        for group in self.takers() {
             let first = self.deal.as_ref().map_or(0, |it| it.first_counts[group.index()]);
             let batches = first..self.counts[group.index()];
             taken.extend(batches.map(|batch| self.position(self.nth(group, batch))));
         }
         self.counts.resize(self.counts.len().max(groups as usize), 0);
-        self.deal = Some(Rc::new(Deal { groups, taken, first_counts: self.counts.clone() }));
+        let takers = if self.counts_epochs { groups.min(self.initial_groups) } else { groups };
+        self.deal =
+            Some(Rc::new(Deal { groups, takers, taken, first_counts: self.counts.clone() }));
     }
 
     /// Goes back to an earlier deck. What is spent stays so, and the number of groups stays too.

@@ -37,7 +37,7 @@ pub struct Replay {
 
 impl Replay {
     pub fn new(shape: &Shape) -> Self {
-        let deck = Deck::new(shape.spec.groups);
+        let deck = Deck::new(shape.spec.groups, shape.counts_epochs);
         let mut replay = Self {
             deck,
             has_norm: shape.own_exchange,
@@ -93,7 +93,7 @@ impl Replay {
 
     /// Whether a run without faults would have had a batch that this one has neither used nor skipped.
     pub fn is_behind(&self) -> bool {
-        (0..self.groups()).any(|it| self.position(self.part(GroupId(it), 0)) < self.deck.due)
+        self.deck.takers().any(|it| self.position(self.part(it, 0)) < self.deck.due)
     }
 
     fn change_deck(&mut self, log_id: LogId) -> &mut Deck {
@@ -129,7 +129,7 @@ impl Replay {
     ) {
         self.change_deck(log_id).begin_step();
         self.deck.due += u64::from(self.initial_groups);
-        let all = GroupSet::from_iter((0..self.groups()).map(GroupId));
+        let all = GroupSet::from_iter(self.deck.takers());
         let used = match (self.global_batch, made_up) {
             (GlobalBatch::Elastic, None) => groups.clone(),
             (GlobalBatch::Elastic, Some(it)) => {

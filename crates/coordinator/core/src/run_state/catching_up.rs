@@ -7,6 +7,8 @@
 //! - **The run's last steps** have the batches of absent groups too, and deal the missed ones to all
 //!   groups. They begin as late as two passes in each group allow. Until then a fault costs what it does
 //!   in any elastic run.
+//! - **Groups beyond the run's first number** get no batches, since the epochs have none for them. They
+//!   compute those of absent groups, and the missed ones.
 //! - **A stream** is slow to seek in, so a group that is back makes up one batch of its own in each step.
 //! - **A stream's end** shows when a host finds no batch after the one that it computes. That step begins
 //!   anew, with all that is missing. Only what does not fit into the hosts' memory takes further steps.
@@ -28,6 +30,19 @@ impl RunState {
         self.plan.counts_epochs
     }
 
+    /// Among how many groups the batches are dealt. These are the first ones.
+    pub(super) fn dealt_groups(&self) -> u32 {
+        self.plan.resizes.groups().unwrap_or(self.spec.groups)
+    }
+
+    pub(super) fn dealt_ids(&self) -> impl Iterator<Item = GroupId> + Clone + use<> {
+        (0..self.dealt_groups()).map(GroupId)
+    }
+
+    fn has_groups_without_batches(&self) -> bool {
+        self.dealt_groups() < self.spec.groups
+    }
+
     /// The batches that the step in flight makes up.
     pub fn made_up(&self) -> &[MadeUp] {
         match self.position < self.committed() {
@@ -46,7 +61,7 @@ impl RunState {
 
     /// The parts that the step in flight has, or would have if their groups were present.
     pub fn possible_parts(&self) -> GroupSet {
-        self.with_made_up(self.spec.group_ids().collect())
+        self.with_made_up(self.dealt_ids().collect())
     }
 
     /// Whether some group has yet to get as far as this part, for which a stream has no batch. None has
@@ -134,8 +149,10 @@ impl RunState {
     }
 
     fn choose_batches(&self) -> (Option<GroupSet>, Vec<MadeUp>) {
+        let is_fixed = self.has_groups_without_batches() && self.position == self.committed();
+        let usual = (is_fixed.then(|| self.dealt_ids().collect()), Vec::new());
         if !self.catches_up() {
-            return Default::default();
+            return usual;
         }
         let is_skipped = |of, ahead| self.is_spent(of, self.next_batch(of) + ahead);
         let missed = self.missed_batches();
@@ -143,7 +160,7 @@ impl RunState {
             let (groups, made_up) = first_share(&left, steps, is_skipped);
             return (Some(groups), made_up);
         } else if !self.is_elastic() || !self.reads_a_stream() || self.reviews.retry > 0 {
-            return Default::default();
+            return usual;
         }
         // If the further batch has cost a group its last step, the one before it must commit alone.
         let has_trained = |it| self.steps.groups(self.position).is_some_and(|all| all.contains(it));
@@ -157,7 +174,7 @@ impl RunState {
     /// How many batches each group has left, and for how many steps, once those can wait no longer.
     fn last_batches(&self, missed: &[u64]) -> Option<(Vec<u64>, u64)> {
         let steps = self.last_step().map(|it| it.0.saturating_sub(self.position.0).max(1));
-        let groups = u64::from(self.spec.groups);
+        let groups = u64::from(self.dealt_groups());
         if let Some(length) = self.catch_up.stream_length {
             let left = |it| length.saturating_sub(self.next_batch(it));
             let left = Vec::from_iter(self.spec.group_ids().map(left));
@@ -172,7 +189,10 @@ impl RunState {
         let steps = steps.filter(|_| self.is_elastic() || missed.iter().any(|&it| it > 0));
         let (steps, passes) = (steps?, 2 * working);
         let room = (steps - 1).saturating_mul(passes.saturating_sub(groups).max(1));
-        let is_due = steps == 1 || self.was_due() || missed.iter().sum::<u64>() > room;
+        let is_due = steps == 1
+            || self.has_groups_without_batches()
+            || self.was_due()
+            || missed.iter().sum::<u64>() > room;
         is_due.then(|| (missed.iter().map(|it| it + steps).collect(), steps))
     }
 
@@ -184,7 +204,7 @@ impl RunState {
     /// For each group, by how many batches it is behind a run without faults and resizes. A resize
     /// deals out what is missing, like all other batches.
     fn missed_batches(&self) -> Vec<u64> {
-        let used = || self.spec.group_ids().map(|it| self.used_batches_of(it));
+        let used = || self.dealt_ids().map(|it| self.used_batches_of(it));
         let (mut resized_at, mut before) = (0, vec![0; self.spec.groups as usize]);
         if let Some((after, reached)) = self.plan.resizes.latest(self.position.next()) {
             resized_at = self.steps.steps_with_batches(after);
@@ -193,7 +213,8 @@ impl RunState {
         }
         let steps = self.steps.steps_with_batches(self.position) - resized_at;
         let to_come = self.last_step().map_or(0, |it| it.0.saturating_sub(self.position.0));
-        let (at_this_size, groups) = (steps.saturating_add(to_come), u64::from(self.spec.groups));
+        let (at_this_size, groups) =
+            (steps.saturating_add(to_come), u64::from(self.dealt_groups()));
         let in_all = resized_at.saturating_add(at_this_size);
         let without_turn = (in_all.saturating_mul(self.spec.initial_groups().into()))
             .saturating_sub(at_this_size.saturating_mul(groups))

@@ -81,9 +81,7 @@ impl RunState {
             (None, GlobalBatch::Elastic) => {
                 self.due_groups().cloned().unwrap_or_else(|| self.contributors())
             }
-            (None, _) => {
-                self.due_groups().cloned().unwrap_or_else(|| self.spec.group_ids().collect())
-            }
+            (None, _) => self.due_groups().cloned().unwrap_or_else(|| self.dealt_ids().collect()),
         }
     }
 

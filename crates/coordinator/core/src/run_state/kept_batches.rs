@@ -16,7 +16,7 @@ impl RunState {
         self.plan.spent_batches.extend(spent);
         self.steps.roll_back(rollback, digests, self.absences.len());
         let reached = self.batches_after(rollback.step);
-        let sizes = (self.spec.initial_groups(), self.spec.groups);
+        let sizes = (self.spec.initial_groups(), self.dealt_groups());
         self.plan.resizes.roll_back(rollback, sizes, reached);
     }
 
@@ -44,7 +44,7 @@ impl RunState {
         if self.plan.spent_batches.is_empty() || self.position < self.committed() {
             return;
         }
-        for group in self.spec.group_ids() {
+        for group in self.dealt_ids() {
             while self.is_spent(group, self.next_batch(group)) {
                 self.steps.pass_over(group);
             }

@@ -227,7 +227,9 @@ impl RunState {
         self.absences.resize(self.absences.len().max(groups as usize), self.position.0);
         let batches =
             (0..self.absences.len() as u32).map(|it| self.next_batch(GroupId(it))).collect();
-        self.plan.resizes.push(self.position, (self.spec.groups, groups), batches);
+        // The epochs have no batches for larger steps, and schedules count on the number of steps.
+        let most = if self.counts_epochs() { self.spec.initial_groups() } else { groups };
+        self.plan.resizes.push(self.position, (self.dealt_groups(), groups.min(most)), batches);
         self.spec.resized_from = Some(self.spec.initial_groups());
         (self.spec.groups, self.plan.wanted_groups) = (groups, None);
         self.note_event(self.position.next(), PlanEventKind::ResizedTo(groups), out);

@@ -79,6 +79,11 @@ impl Resizes {
         self.before(step).pop().map(|it| (it.after, &it.first_batches[..]))
     }
 
+    /// Among how many groups the batches are dealt now, if the run has been resized.
+    pub fn groups(&self) -> Option<u32> {
+        self.0.last().map(|resize| resize.groups)
+    }
+
     /// The step after which the unused batches were last dealt anew.
     pub fn last_dealt_after(&self) -> Step {
         self.0.last().map_or(Step(0), |resize| resize.after)

@@ -42,6 +42,20 @@ fn the_batches_of_a_removed_group_are_made_up() {
 }
 
 #[test]
+fn added_groups_repeat_no_batch() {
+    for mode in MODES {
+        let (mut run_state, mut places) = (counting_epochs(mode), Vec::new());
+        append(&mut run_state, Entry::LastStep(Step(12)));
+        for groups in [2, 5, 4] {
+            train(&mut run_state, 3, &mut places);
+            append(&mut run_state, Entry::Plan(PlanChange::Resize(groups)));
+        }
+        train(&mut run_state, 3, &mut places);
+        assert_eq!((run_state.spec().groups, places), (4, Vec::from_iter(0..36)), "{mode:?}");
+    }
+}
+
+#[test]
 fn a_skip_in_one_shard_costs_the_others_no_batch() {
     for mode in MODES {
         let (mut run_state, mut places) = (counting_epochs(mode), vec![1]);
