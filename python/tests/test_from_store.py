@@ -1032,6 +1032,34 @@ def test_the_experts_may_move_to_a_group_of_their_own(stub, monkeypatch):
     assert experts.param_groups[0]["is_expert_parallel"]
 
 
+def noisy(noise: float, first_label: int = 0, *, has_labels: bool = True) -> DataLoader:
+    class Noisy(torch.utils.data.Dataset):
+        def __len__(self) -> int:
+            return 50
+
+        def __getitem__(self, index: int):
+            return {"x": index + noise * torch.randn(4), "y": first_label + index * has_labels}
+
+    return DataLoader(Noisy(), 2, collate_fn=lambda samples: [it["y"] for it in samples])
+
+
+@pytest.mark.parametrize(("before", "now"), [(1, 2), (0, 1), (1, 0)])
+def test_another_random_augmentation_goes_on(stub, monkeypatch, before: int, now: int):
+    read(noisy(before), 3)
+    start_from_store(monkeypatch, stub)
+    assert read(noisy(now), 4) == [[6, 7]]
+
+
+@pytest.mark.parametrize(("first_label", "has_labels"), [(100, True), (0, False)])
+def test_augmented_data_needs_labels_that_show_it_to_be_the_same(
+    stub, monkeypatch, first_label: int, has_labels: bool
+):
+    read(noisy(1, has_labels=has_labels), 3)
+    start_from_store(monkeypatch, stub)
+    with pytest.raises(spareline.BadInputError, match="same-samples"):
+        read(noisy(2, first_label, has_labels=has_labels), 4)
+
+
 def test_a_dataset_with_another_augmentation_can_go_on(stub, monkeypatch):
     read(DataLoader(range(100, 150), 2, collate_fn=list), 3)
     start_from_store(monkeypatch, stub)

@@ -116,6 +116,8 @@ class Reading(NamedTuple):
     first_batch: tuple[int, str] | None = None
     #: Of a loader: its `Source.samples`.
     samples: Sequence[int] = ()
+    #: Of a loader: its `fields`.
+    fields: Sequence[Sequence[int | None] | None] = ()
 
     def microbatches_until(self, batch: int) -> Sizes | None:
         if (noted := self.microbatches) is None:
