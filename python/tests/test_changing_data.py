@@ -2,6 +2,7 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import torch
 from torch.utils.data import ConcatDataset, DataLoader, Dataset, IterableDataset, Subset
@@ -16,6 +17,7 @@ pytestmark = pytest.mark.usefixtures("stub")
 class Labels(Dataset):
     def __init__(self) -> None:
         self.labels, self.soft = torch.ones(100), None
+        self.targets, self.weights = [1] * 100, np.full((50, 2), np.nan)
         self.transform = SimpleNamespace(transforms=[SimpleNamespace(size=1)])
 
     def __len__(self) -> int:
@@ -39,8 +41,10 @@ def trained_on(model: torch.nn.Module, run: Run, loader: DataLoader) -> list[flo
         lambda it: setattr(it, "soft", torch.ones(100)),
         lambda it: setattr(it.transform.transforms[0], "size", 2),
         lambda it: it.labels[50:].zero_(),
+        lambda it: it.targets.__setitem__(70, 0),
+        lambda it: it.weights[40:].fill(0),
     ],
-    ids=["from None", "deep", "tail"],
+    ids=["from None", "deep", "tail", "list", "array"],
 )
 def test_the_workers_start_anew_after_a_change(change):
     watch = DataWatch(DataLoader(Subset(ConcatDataset([data := Labels()]), [0]), num_workers=1))

@@ -25,6 +25,8 @@ _DEPTH = 6
 _ITEMS_MAX = 32
 _PLACES_MAX = 512
 _DIGESTED_BYTES_MAX = 64 << 20
+#: What all copies of long lists and NumPy arrays may take. Each is compared in each step.
+_COPIED_BYTES_MAX = 16 << 20
 _TABLES = (Tensor, np.ndarray, dict)
 _LOADING = ("__getitem__", "__getitems__", "__iter__", "__next__", "__len__", "__call__", "forward")
 # What `set_epoch`, `set_format` and `set_transform` change in a Hugging Face dataset.
@@ -45,7 +47,7 @@ class DataWatch:
     def __init__(self, loader: DataLoader[Any]) -> None:
         roots = {"dataset": loader.dataset, "collate_fn": loader.collate_fn}
         self._roots, self._has_warned = roots if loader.num_workers else {}, False
-        self._places = DataSearch(self._roots).places
+        self._places = DataSearch(self._roots, _COPIED_BYTES_MAX).places
         self._seen = read_all(self._places)
 
     def has_changed(self) -> bool:
@@ -67,7 +69,7 @@ class DataWatch:
                 'that, call spareline.host_local("%s")',
                 *(name, name.rpartition(".")[2]),
             )
-        self._places, self._has_warned = DataSearch(self._roots).places, True
+        self._places, self._has_warned = DataSearch(self._roots, _COPIED_BYTES_MAX).places, True
         self._seen = read_all(self._places)
         return True
 
@@ -75,8 +77,9 @@ class DataWatch:
 class DataSearch:
     """All settings of the data's objects. Of a trainer or a model, those that loading names."""
 
-    def __init__(self, roots: Mapping[str, object]) -> None:
+    def __init__(self, roots: Mapping[str, object], copied_bytes_max: int = 0) -> None:
         self.places: _Places = {}
+        self._room = copied_bytes_max
         self._names: set[str] = set()
         self._seen: set[int] = set()
         self._left = [(name, value, _DEPTH) for name, value in roots.items()]
@@ -99,6 +102,9 @@ class DataSearch:
     def _inside(self, value: Any) -> Iterator[tuple[str, Read]]:
         if isinstance(value, type | ModuleType | logging.Logger):
             return
+        if 0 < (size := _bytes_to_copy(value)) <= self._room:
+            self._room -= size
+            yield f"[{_ITEMS_MAX}:]", _Changes(value)
         if isinstance(value, Tensor | np.ndarray):
             yield "[...]", partial(_first_elements, value, {})
         elif isinstance(value, dict):  # Other keys may be those of a cache.
@@ -152,6 +158,34 @@ class DataSearch:
             yield name, partial(function.__globals__.get, name, MISSING)
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             yield name, partial(getattr, cell, "cell_contents")
+
+
+class _Changes:
+    """Counts the changes of a list or a NumPy array, which keep no count of their writes."""
+
+    def __init__(self, items: Any) -> None:
+        self._items, self._count = items, 0
+        self._copy = self._contents()[:]
+
+    def _contents(self) -> Any:
+        return self._items if isinstance(self._items, list) else self._items.tobytes()
+
+    def __call__(self) -> int:
+        contents = self._contents()
+        with suppress(Exception):  # A new item may be an array, which cannot be compared so.
+            if contents == self._copy:
+                return self._count
+        self._copy, self._count = contents[:], self._count + 1
+        return self._count
+
+
+def _bytes_to_copy(value: object) -> int:
+    """0 if its first items are all there are, or if the script cannot write to it."""
+    if isinstance(value, list):
+        return 8 * len(value) * (len(value) > _ITEMS_MAX)
+    if type(value) is np.ndarray and value.flags.writeable:
+        return value.nbytes * (value.size > _ITEMS_MAX)
+    return 0
 
 
 def _is_of(value: object, kinds: set[str]) -> bool:
