@@ -68,7 +68,7 @@ This page says what became of each. It comes from reading, and no test was run f
 | W16 | An old disk was only promised not to vote | Open | [A save ignores an unconfirmed status](a-save-believes-a-stale-coordinator.md). No attempt yet for a running machine that is set back. |
 | W17 | An export can have abandoned weights | Open, narrowed | [`rewind` fails until the store knows](9c8-K25-a-rewind-exits-0-before-the-store-knows.md). |
 | W18 | Work after a step can run twice or be lost | Open, narrowed | [A loss fails the job](9c8-K7-a-late-owner-never-wakes.md). [Proof for twice](faulty-arithmetic-that-stays.md#code-after-a-step-runs-twice-at-once-k98). [An evaluation gets three tries](../sharing-an-evaluation.md), and meters still begin anew. |
-| W19 | Faults left samples untrained, and change the weights | Restored in part | [Epochs are made up](a-fault-leaves-the-last-samples-untrained.md), but not across `--from-store`. Rare skips of sound batches are open. The default batch is still elastic. |
+| W19 | Faults left samples untrained, and change the weights | Restored in part | [Epochs are made up](a-fault-leaves-the-last-samples-untrained.md). Rare skips of sound batches are open. The default batch is still elastic. |
 | W20 | Rot, a clone or a SIGTERM could lose confirmed data | Restored in part | [Rot is found](9c8-K11-the-scrub-reads-the-page-cache.md). [A resting run's clone](9c8-K10-a-clone-deletes-the-originals-checkpoints.md) and C31 are open. |
 | W21 | A resync can stall the other groups | Open | [The transfer on GPUs is by design](../rejoining-in-one-round.md). No attempt yet to predict a slow one. |
 | W22 | The full scale is only projected | Open | [Scripted workers have run it](../the-real-shape.md). No attempt yet on two GPUs or a cloud's store. |

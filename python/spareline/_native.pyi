@@ -283,6 +283,10 @@ class Done:
 
     class Changed(Done): ...
 
+    class Continued(Done):
+        missed: list[int]
+        def __init__(self, missed: list[int]) -> None: ...
+
     class Digest(Done):
         digest: int
         def __init__(self, digest: int) -> None: ...

@@ -1,6 +1,7 @@
 """A run that finishes its epochs has trained on every sample, whichever group has sat out."""
 
 import json
+from contextlib import closing
 
 import pytest
 import torch
@@ -63,6 +64,21 @@ def test_a_kill_leaves_no_sample_untrained(
     assert source == "uneven" or max(cluster.commits()) == 80 // groups
     assert json.loads((cluster.out / "seen").read_text()) == [2] * 80
     cluster.command("audit", cluster.dir)
+
+
+def test_a_run_from_the_store_makes_up_what_its_origin_has_missed(
+    cluster: Cluster, tmp_path_factory
+):
+    (script := cluster.out / "script.py").write_text(SCRIPT.replace("epochs=2", "steps=8"))
+    flags = "--groups 2 --min-groups 1 --coordinators 1"
+    cluster.launch(flags, script, cluster.out, "stream", "3")
+    cluster.finish()
+    assert any(len(it) == 1 for it in cluster.commits().values())
+    with closing(Cluster(tmp_path_factory.mktemp("new"))) as new:
+        (script := new.out / "script.py").write_text(SCRIPT.replace("epochs=2", "epochs=1"))
+        new.launch(f"{flags} --from-store {cluster.dir / 'store'}", script, new.out, "stream", "0")
+        new.finish()
+    assert json.loads((new.out / "seen").read_text()) == [1] * 80
 
 
 def test_a_stream_whose_first_batch_is_bad_finishes(cluster: Cluster):

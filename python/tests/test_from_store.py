@@ -22,6 +22,7 @@ from spareline import BatchId, convert
 from spareline._native import Task
 from spareline.data.continuation import EarlierData, begin_after
 from spareline.data.loader import BatchFunction, open_source
+from spareline.data.missed import missed_batches
 from spareline.data.resume_points import ResumePoints
 from spareline.training.position import Position
 from trainer_faults import start_from_store, stopping_after, use_stub
@@ -1030,6 +1031,28 @@ def test_the_experts_may_move_to_a_group_of_their_own(stub, monkeypatch):
     train(model, [optimizer(model.a, False), experts := optimizer(model.b, True)], 4)
     assert experts.state[model.b.weight]["step"] == 4
     assert experts.param_groups[0]["is_expert_parallel"]
+
+
+@pytest.mark.parametrize("shapes", [*product([(2, 1), (4, 1), (1, 2), (2, 2)], repeat=3)])
+def test_the_last_run_of_a_chain_knows_what_the_epoch_lacks(shapes):
+    """Each run has ten steps, of which its first group misses two. The last makes those up."""
+    earlier, seen = None, []
+    for nth, (groups, ranks) in enumerate(shapes):
+        size, points = 4 // (groups * ranks), [ResumePoints() for _ in range(ranks)]
+        for rank, own in enumerate(points):
+            source = open_source(DataLoader(range(120), size, collate_fn=list), own)
+            facts = dict(source.probe(first := BatchId(0, 0, rank, groups, ranks, 0))[1])
+            assert earlier is None or not begin_after(earlier, source, own, first)
+            counts = [8] + [10] * (groups - 1)
+            if nth == 2:
+                counts = [10 + it for it in missed_batches(earlier, 20, source, own, first)]
+            for group, count in enumerate(counts):
+                for batch in range(count):
+                    seen += source(source.place(replace(first, group=group, batch=batch)))
+        earlier = EarlierData(0, counts, facts, points)
+    assert set(seen) == set(range(120))
+    # The ranks of a group take equally many batches.
+    assert len(seen) == 120 or ranks > 1 or size > 1
 
 
 def noisy(noise: float, first_label: int = 0, *, has_labels: bool = True) -> DataLoader:

@@ -113,10 +113,14 @@ class Redealing(NamedTuple):
             )
         return dict(self.sizes).get(ours, self.size or ours)
 
+    def first_position(self, our_size: int) -> int:
+        """That of our first sample."""
+        unit = self.sizes[0][0] if self.sizes else our_size if self.size else 1
+        return self.first * our_size // (unit or 1)
+
     def positions(self, ours: list[int], our_size: int) -> list[int]:
         """Where in the earlier run's order the samples at these positions of ours are."""
-        unit = self.sizes[0][0] if self.sizes else our_size if self.size else 1
-        size, first = self.their_size(our_size), self.first * our_size // (unit or 1)
+        size, first = self.their_size(our_size), self.first_position(our_size)
         used = np.array(self.used)
 
         @cache

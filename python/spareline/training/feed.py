@@ -378,7 +378,9 @@ class Feed:
             with limit():
                 return read()
         except EndOfStream:
-            from_store.check_stream_goes_on(trainer.earlier_updates, self._position.step)
+            firsts = [*map(trainer.state.resume_points.first_batch, range(batch_id.groups))]
+            if (firsts[batch_id.group], batch_id.batch) == (min(firsts), 0):
+                from_store.check_stream_goes_on(trainer.earlier_updates, self._position.step)
             # The step will not commit.
             self.ended_in = self._position.log_step
         except SparelineError:

@@ -11,6 +11,7 @@ from spareline.data import unnoted
 from spareline.data.batch import BatchId
 from spareline.data.continuation import EarlierData, begin_after
 from spareline.data.loader import BatchLoader
+from spareline.data.missed import missed_batches
 from spareline.data.source import Source
 from spareline.errors import OR_WEIGHTS_ONLY, refusal
 from spareline.heuristics import Check
@@ -27,14 +28,19 @@ def start_from(
     source: Source | None,
     own: BatchId,
     reach: Callable[[], Reach],
-) -> None:
-    """Goes over the initial state. `own` is any batch of this rank's."""
+) -> list[int]:
+    """Goes over the initial state, and returns the `missed_batches`.
+
+    `own` is any batch of this rank's.
+    """
     inheritance = Inheritance(state, heir, weights_only=origin.takes == "weights")
     copies = Copies(state, heir.optimizers, reach()) if origin.takes == "weights" else None
     progress = origin.read(inheritance.add)
     inheritance.take_entries()
+    missed = [0] * own.groups
     if copies is not None:
-        return copies.refill()
+        copies.refill()
+        return missed
     earlier, points = inheritance.data(*progress), state.resume_points
     if origin.takes == "state":
         recounted.take_schedule(inheritance, state, heir)
@@ -44,8 +50,13 @@ def start_from(
         _continue_schedule(inheritance, heir)
         state.extras.count_on_from(origin)
         if source is not None:
-            _continue_data(inheritance, earlier, source, state, heir, own)
+            earlier = _continue_data(inheritance, earlier, source, state, heir, own)
+            # If that run has begun its data anew, only its own steps count.
+            steps = min(origin.updates, origin.step)
+            steps = origin.updates if earlier.points[0].continuation else steps
+            missed = missed_batches(earlier, steps, source, points, own)
     state.follow(state.settings)
+    return missed
 
 
 def check_stream_goes_on(earlier_updates: int, step: int) -> None:
@@ -83,7 +94,7 @@ def _continue_data(
     state: State,
     heir: Heir,
     own: BatchId,
-) -> None:
+) -> EarlierData:
     points = state.resume_points
     if points.reading and not any(it.reading for it in earlier.points):
         own_rank = heir.rank if inheritance.has_same_layout else None
@@ -104,3 +115,4 @@ def _continue_data(
                 f"now has {ours}, so the epochs would end in the wrong steps",
                 f"keep the global batch, or ask for steps in place of epochs; {OR_WEIGHTS_ONLY}",
             )
+    return earlier

@@ -58,7 +58,8 @@ class Seed:
 
     def inherit(
         self, origin: Origin, slot: Task.Prepare, first_batch: BatchId, last_step: int | None
-    ) -> None:
+    ) -> list[int]:
+        """Returns how many batches that run has missed, by group."""
         topology = None if self._sharding is None else self._sharding.topology
         heir = Heir(
             slot.rank,
@@ -70,7 +71,7 @@ class Seed:
             () if topology is None else topology.saved_elsewhere,
             last_step,
         )
-        start_from(origin, self._state, heir, self.source, first_batch, self.reach)
+        return start_from(origin, self._state, heir, self.source, first_batch, self.reach)
 
     def close(self) -> None:
         self._initial.close()

@@ -23,6 +23,8 @@ pub struct Reporter {
     pub settings: Option<Request>,
     /// See [`Report::failed_loads`].
     pub failed_loads: Option<FailedLoads>,
+    /// See [`Report::missed_earlier`].
+    pub missed_earlier: Vec<u64>,
     /// See [`Report::restarting`].
     pub is_restarting: bool,
     /// Somebody may be waiting for what the next report says of the script.

@@ -30,7 +30,7 @@ pub enum Task {
         has_distinct_seeds: bool,
         first_batch_size: Option<String>,
     },
-    /// Set the state to step 0: the seed, or the run's origin. Gives `Changed`.
+    /// Set the state to step 0: the seed, or the run's origin. Gives `Changed` or `Continued`.
     Seed,
     /// Overwrite parts of the state with these snapshots, in order. Gives `Changed`.
     Install(Vec<Bytes>),
@@ -119,6 +119,8 @@ pub enum StepRole {
 pub enum Done {
     Prepared(Layout),
     Changed,
+    /// Changed to an origin whose data goes on. See [`spareline_protocol::Report::missed_earlier`].
+    Continued(Vec<u64>),
     Digest(Digest),
     /// The trainer can compute once `after` has passed.
     Rendezvous {

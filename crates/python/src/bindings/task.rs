@@ -127,6 +127,9 @@ pub enum Done {
         built: Option<BuiltModel>,
     },
     Changed {},
+    Continued {
+        missed: Vec<u64>,
+    },
     Digest {
         digest: u64,
     },
@@ -412,6 +415,7 @@ impl From<Done> for host::Done {
                 built: built.map(|built| built.0),
             }),
             Done::Changed {} => Self::Changed,
+            Done::Continued { missed } => Self::Continued(missed),
             Done::Digest { digest } => Self::Digest(Digest(digest)),
             Done::Rendezvous {} => Self::Rendezvous { after: Duration::ZERO },
             Done::Computed {

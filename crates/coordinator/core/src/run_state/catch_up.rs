@@ -24,7 +24,7 @@ pub(super) struct CatchUp {
     /// The groups whose next batches it must have, present or not. `None` if it may go without any.
     pub groups: Option<GroupSet>,
     pub made_up: Vec<MadeUp>,
-    /// How many batches a group had trained on or skipped where its stream ended. It holds until the next
+    /// The depth in its shard at which a group's stream has ended. It holds until the next
     /// restore, after which the script may have more epochs.
     pub stream_length: Option<u64>,
 }

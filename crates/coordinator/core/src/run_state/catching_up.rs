@@ -2,7 +2,8 @@
 //!
 //! Epochs have a fixed number of steps, in which a group that has sat out would never reach its last
 //! batches. So some steps have further parts, which [make those up](MadeUp). With a constant global
-//! batch, only a resize or a skip in a stream leaves any.
+//! batch, only a resize or a skip in a stream leaves any. A run from the store also makes up what its
+//! origin has missed.
 //!
 //! - **The run's last steps** have the batches of absent groups too, and deal the missed ones to all
 //!   groups. They begin as late as two passes in each group allow. Until then a fault costs what it does
@@ -28,6 +29,32 @@ impl RunState {
     /// See [`spareline_protocol::Settings::counts_epochs`].
     pub fn counts_epochs(&self) -> bool {
         self.plan.counts_epochs
+    }
+
+    /// See [`spareline_protocol::Report::missed_earlier`].
+    pub fn missed_earlier(&self) -> &[u64] {
+        &self.plan.missed_earlier
+    }
+
+    fn missed_earlier_by(&self, group: GroupId) -> u64 {
+        self.missed_earlier().get(group.index()).copied().unwrap_or(0)
+    }
+
+    fn most_missed_earlier(&self) -> u64 {
+        self.missed_earlier().iter().copied().max().unwrap_or(0)
+    }
+
+    /// How far a batch is in its shard, counted from where the origin has left the one furthest behind.
+    fn depth(&self, (group, batch): (GroupId, u64)) -> u64 {
+        batch + self.most_missed_earlier() - self.missed_earlier_by(group)
+    }
+
+    fn next_depth(&self, group: GroupId) -> u64 {
+        self.depth((group, self.next_batch(group)))
+    }
+
+    fn depth_in(&self, part: GroupId) -> u64 {
+        self.depth(self.batch_in(part))
     }
 
     /// Among how many groups the batches are dealt. These are the first ones.
@@ -67,17 +94,17 @@ impl RunState {
     /// Whether some group has yet to get as far as this part, for which a stream has no batch. None has
     /// to get further than the shortest shard.
     pub fn is_behind_end_of_stream(&self, part: GroupId) -> bool {
-        let end = self.batch_in(part).1.min(self.catch_up.stream_length.unwrap_or(u64::MAX));
-        let is_behind = |it| self.next_batch(it) < end;
+        let end = self.depth_in(part).min(self.catch_up.stream_length.unwrap_or(u64::MAX));
+        let is_behind = |it| self.next_depth(it) < end;
         self.catches_up() && self.reads_a_stream() && self.spec.group_ids().any(is_behind)
     }
 
     /// Whether the step would leave some group behind, now that this part is known to end its stream.
     pub fn is_behind_last_of_stream(&self, part: GroupId) -> bool {
-        let (length, batches) = (self.batch_in(part).1 + 1, self.step_batches());
+        let (length, batches) = (self.depth_in(part) + 1, self.step_batches());
         let is_behind = |group| {
             let further = self.made_up().iter().filter(|it| it.of == group).count() as u64;
-            self.next_batch(group) + u64::from(batches.contains(group)) + further < length
+            self.next_depth(group) + u64::from(batches.contains(group)) + further < length
         };
         self.catches_up()
             && self.catch_up.stream_length.is_none_or(|known| length < known)
@@ -86,13 +113,13 @@ impl RunState {
 
     /// Call this before all passes start over.
     pub(super) fn note_last_of_stream(&mut self, parts: &GroupSet) {
-        self.catch_up.stream_length = parts.iter().map(|it| self.batch_in(it).1 + 1).min();
+        self.catch_up.stream_length = parts.iter().map(|it| self.depth_in(it) + 1).min();
     }
 
     /// Call this before all passes start over. A batch that is made up early can wait for its turn.
     pub(super) fn note_end_of_stream(&mut self, parts: &GroupSet) {
         let is_due = |&it: &GroupId| self.due_groups().is_some() || self.batch_in(it).0 == it;
-        let lengths = parts.iter().filter(is_due).map(|it| self.batch_in(it).1);
+        let lengths = parts.iter().filter(is_due).map(|it| self.depth_in(it));
         self.catch_up.stream_length = lengths.chain(self.catch_up.stream_length).min();
     }
 
@@ -176,10 +203,12 @@ impl RunState {
         let steps = self.last_step().map(|it| it.0.saturating_sub(self.position.0).max(1));
         let groups = u64::from(self.dealt_groups());
         if let Some(length) = self.catch_up.stream_length {
-            let left = |it| length.saturating_sub(self.next_batch(it));
+            let left = |it| length.saturating_sub(self.next_depth(it));
             let left = Vec::from_iter(self.spec.group_ids().map(left));
             let total: u64 = left.iter().sum();
-            let planned = length.saturating_sub(self.steps.steps_with_batches(self.position));
+            let without_faults =
+                self.most_missed_earlier() + self.steps.steps_with_batches(self.position);
+            let planned = length.saturating_sub(without_faults);
             let needed =
                 planned.min(total / groups).max(total.div_ceil(self.batches_in_step_max()));
             return (total > 0).then(|| (left, needed.min(steps.unwrap_or(total))));
@@ -206,7 +235,8 @@ impl RunState {
     fn missed_batches(&self) -> Vec<u64> {
         let used = || self.dealt_ids().map(|it| self.used_batches_of(it));
         let (mut resized_at, mut before) = (0, vec![0; self.spec.groups as usize]);
-        if let Some((after, reached)) = self.plan.resizes.latest(self.position.next()) {
+        let latest = self.plan.resizes.latest(self.position.next());
+        if let Some((after, reached)) = latest {
             resized_at = self.steps.steps_with_batches(after);
             let used = |(it, reached)| reached - self.steps.skips_until(after, GroupId(it));
             before = (0..).zip(reached).map(used).collect();
@@ -216,10 +246,15 @@ impl RunState {
         let (at_this_size, groups) =
             (steps.saturating_add(to_come), u64::from(self.dealt_groups()));
         let in_all = resized_at.saturating_add(at_this_size);
+        let dealt_anew = latest.map_or(0, |_| self.missed_earlier().iter().sum());
         let without_turn = (in_all.saturating_mul(self.spec.initial_groups().into()))
+            .saturating_add(dealt_anew)
             .saturating_sub(at_this_size.saturating_mul(groups))
             .saturating_sub(before.iter().sum());
-        let share = |nth: u64| without_turn.saturating_sub(nth).div_ceil(groups);
+        let share = |nth: u32| match latest {
+            Some(_) => without_turn.saturating_sub(nth.into()).div_ceil(groups),
+            None => self.missed_earlier_by(GroupId(nth)),
+        };
         let due = (0..).zip(before).map(|(nth, before)| before + steps + share(nth));
         due.zip(used()).map(|(due, used)| due.saturating_sub(used)).collect()
     }

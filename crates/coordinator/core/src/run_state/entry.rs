@@ -220,6 +220,8 @@ pub enum Entry {
     },
     /// The impasse has lasted at least this long since a host last returned. The next leader goes on from there.
     Waited(std::time::Duration),
+    /// See [`spareline_protocol::Report::missed_earlier`].
+    MissedEarlier(Vec<u64>),
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.

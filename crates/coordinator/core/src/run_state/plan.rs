@@ -22,6 +22,9 @@ pub(super) struct Plan {
     /// Whether the latest script ends after a number of epochs.
     #[serde(default)]
     pub counts_epochs: bool,
+    /// See [`spareline_protocol::Report::missed_earlier`].
+    #[serde(default)]
+    pub missed_earlier: Vec<u64>,
 }
 
 impl Default for Plan {
@@ -34,6 +37,7 @@ impl Default for Plan {
             settings,
             spent_batches: BTreeSet::new(),
             counts_epochs: false,
+            missed_earlier: Vec::new(),
         }
     }
 }

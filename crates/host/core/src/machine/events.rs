@@ -485,6 +485,10 @@ impl Host {
             _ if task.status != Status::Wanted => {}
 
             (Job::Seed, Done::Changed) => self.slice.on_seeded(view),
+            (Job::Seed, Done::Continued(missed)) => {
+                self.reporter.missed_earlier = missed;
+                self.slice.on_seeded(view)
+            }
             (Job::Install, Done::Changed) => {}
             (Job::Verify, Done::Digest(digest)) => {
                 self.snapshots.on_state_verified();

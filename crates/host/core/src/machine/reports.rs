@@ -81,6 +81,10 @@ impl Host {
             restarting: self.reporter.is_restarting,
             built: self.slice.layout().and_then(|layout| layout.built),
             follow_up: self.follow_ups.report(&self.view),
+            missed_earlier: match self.view.last_committed().0 {
+                0 => self.reporter.missed_earlier.clone(),
+                _ => Vec::new(),
+            },
         }
     }
 

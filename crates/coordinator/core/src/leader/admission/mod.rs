@@ -45,7 +45,9 @@ impl Admission {
     /// What must be in the log before a step is computed with what hosts have said of their scripts.
     /// Hosts of a sharded model join before they have a model, and describe it later.
     pub fn log_descriptions(&mut self, cx: &mut Context) -> Option<Entry> {
-        last_step::log_last_step(cx).or_else(|| self.settings.log(cx))
+        last_step::log_last_step(cx)
+            .or_else(|| self.settings.log(cx))
+            .or_else(|| settings::log_missed_earlier(cx.view()))
     }
 
     /// The entry that admits the waiting hosts, or one that must come before that.

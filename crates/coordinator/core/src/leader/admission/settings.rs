@@ -59,6 +59,18 @@ impl UnloggedSettings {
     }
 }
 
+/// Only the script can tell how the origin's batches are dealt to this run's groups.
+pub(super) fn log_missed_earlier(view: View) -> Option<Entry> {
+    let run_state = view.run_state;
+    if run_state.spec().origin.is_none() || run_state.committed().0 > 0 {
+        return None;
+    }
+    let hosts = view.workers().map(|(_, host)| host).filter(|&it| view.is_alive(it));
+    let mut reported = hosts.map(|it| &view.session(it).report.missed_earlier);
+    let missed = reported.find(|it| it.len() == run_state.spec().groups as usize)?;
+    (missed != run_state.missed_earlier()).then(|| Entry::MissedEarlier(missed.clone()))
+}
+
 fn check_equal(own: &Settings, logged: &Settings) -> Result<(), Refusal> {
     let is_compared =
         |name: &str| !Settings::is_optional(name) || logged.values.iter().any(|it| it.0 == name);

@@ -56,6 +56,28 @@ fn added_groups_repeat_no_batch() {
 }
 
 #[test]
+fn what_the_origin_has_missed_is_made_up() {
+    for (mode, end) in
+        MODES.into_iter().flat_map(|it| ["steps", "resize", "stream"].map(|end| (it, end)))
+    {
+        let (mut run_state, mut places) = (counting_epochs(mode), Vec::new());
+        append(&mut run_state, Entry::MissedEarlier(vec![2, 2, 0]));
+        if end == "stream" {
+            train(&mut run_state, 5, &mut places);
+            review(&mut run_state, Review::LastOfStream(set(&[2])));
+            train(&mut run_state, 1, &mut places);
+        } else {
+            append(&mut run_state, Entry::LastStep(Step(6)));
+            train(&mut run_state, 1, &mut places);
+            append(&mut run_state, Entry::Plan(PlanChange::Resize(3 - u32::from(end == "resize"))));
+            train(&mut run_state, 5, &mut places);
+        }
+        let last = if end == "resize" { [18, 19, 20, 21] } else { [18, 19, 21, 22] };
+        assert_eq!(places, Vec::from_iter((0..18).chain(last)), "{mode:?} {end}");
+    }
+}
+
+#[test]
 fn a_skip_in_one_shard_costs_the_others_no_batch() {
     for mode in MODES {
         let (mut run_state, mut places) = (counting_epochs(mode), vec![1]);
