@@ -696,6 +696,7 @@ class Records:
                 remove_folder(moves.scratch)
             return False
         moves.make()
+        self._first_folder.send()
         return True
 
     def _rewindable(self, values: dict[str, Any] | None = None) -> dict[str, Any]:

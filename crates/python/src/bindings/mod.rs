@@ -6,6 +6,7 @@ mod exit;
 mod host;
 mod identities;
 mod memory;
+mod notes;
 mod peer;
 mod privacy;
 mod roster;
@@ -47,6 +48,7 @@ mod _native {
         identities::{hash_identities, instances},
         main,
         memory::Bytes,
+        notes::{read_note, write_note},
         peer::Peer,
         privacy::{Rendezvous, Tunnel, addresses_of, own_folder, stranger_at},
         roster::Roster,

@@ -6,6 +6,7 @@
 //! RUN/committed-term-7-index-95              empty: the log has come this far
 //! RUN/step-000000000015/r0.0-of-6.CHECKSUM.safetensors
 //! RUN/step-000000000015/manifest.json        written last, removed first
+//! trainer-notes/RUN/NAME                     left by one trainer for the others
 //! ```
 
 mod bucket;
@@ -14,6 +15,7 @@ mod key_file;
 mod listing;
 pub mod manifest;
 mod marks;
+mod notes;
 mod odd_keys;
 mod open;
 mod pulse;
