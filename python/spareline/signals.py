@@ -18,6 +18,7 @@ from types import FrameType
 from typing import Any, NoReturn
 
 from spareline import _native, launcher
+from spareline.flags import Flags
 
 # Schedulers send these as a warning. A script may have other uses for them, so they do not excuse
 # an exit from the loop.
@@ -34,6 +35,8 @@ _is_unanswered = False
 _listener: "SigtermListener | None" = None
 #: What the script's handler of SIGTERM has raised while this process was a host.
 _put_off: BaseException | None = None
+#: What it has set in that time.
+flags = Flags()
 
 
 class SigtermListener:
@@ -149,7 +152,8 @@ class _Watched:
         # An exception could surface anywhere, even in the middle of an update.
         exit_at_once, os._exit = os._exit, _exit_later
         try:
-            self.handler(number, frame)
+            with flags.noting(self.handler):
+                self.handler(number, frame)
         except BaseException as error:
             _put_off = _put_off or error
         finally:

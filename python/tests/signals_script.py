@@ -15,6 +15,7 @@ import spareline
 
 out, kind = Path(sys.argv[1]), sys.argv[2]
 flags: list[bool] = []
+counts = {"steps": 0}
 
 
 def die_of_it(*_: object) -> None:
@@ -29,6 +30,7 @@ HANDLERS = {
     "die": die_of_it,
     "ignore": signal.SIG_IGN,
     "break": lambda *_: flags.append(True),
+    "raise in on_step": lambda *_: flags.append(True),
 }
 if kind in HANDLERS:
     signal.signal(signal.SIGTERM, HANDLERS[kind])
@@ -43,10 +45,18 @@ def on_step(commit: spareline.Commit) -> None:
         ctypes.CDLL(None).signal(signal.SIGTERM, ctypes.CDLL(None)._exit)
 
 
+def leave_or_count(_: spareline.Commit) -> None:
+    if flags:
+        raise SystemExit
+    counts["steps"] += 1
+
+
 def train() -> None:
     torch.manual_seed(0)
     model = torch.nn.Linear(4, 1)
-    run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.01), on_step=on_step)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+    hook = leave_or_count if kind == "raise in on_step" else on_step
+    run = spareline.Run(model, optimizer, state={"counts": counts}, on_step=hook)
     if kind == "stream":
         data = spareline.Stream(
             lambda it: (torch.ones(8, 4) / (1 + it.index) for _ in range(10**6)), epochs=3

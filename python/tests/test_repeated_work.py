@@ -1,7 +1,10 @@
 """An `on_step` that is cut short, or is called again for a lost main group, loses no work."""
 
 import copy
+import signal
 import sys
+import threading
+from contextlib import closing
 
 import pytest
 import torch
@@ -9,7 +12,9 @@ from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
 
 import spareline
 from cluster import Cluster
-from spareline import launcher
+from spareline import launcher, signals
+from spareline.data.batch import derive_seed, seed_everything
+from spareline.flags import Flags
 from spareline.training import loop, step_hook
 from trainer_faults import stopping_after, use_stub
 
@@ -154,6 +159,60 @@ def test_a_signal_ends_on_step_only_with_a_whole_state(stub, monkeypatch, way, i
     with pytest.raises(SystemExit if "exit" in way else ZeroDivisionError):
         climb(model, run := run_of(model, state={"it": state}, on_step=on_step))
     assert offered == [6] * is_applied
+
+
+@pytest.mark.parametrize("flag", ["global", "cell", "event", "class", "list"])
+@pytest.mark.parametrize("has_written", [False, True])
+def test_on_step_that_raises_on_a_flag_is_completed(stub, monkeypatch, flag, has_written: bool):
+    class Killer:
+        now = False
+
+    def handler(*_: object) -> None:
+        nonlocal is_told
+        is_told |= flag == "cell"
+        globals()["IS_TOLD"] = flag == "global"
+        Killer.now = flag == "class"
+        told.extend([True] * (flag == "list"))
+        if flag == "event":
+            event.set()
+
+    def is_to_stop() -> bool:
+        return bool(is_told or globals().get("IS_TOLD") or Killer.now or told or event.is_set())
+
+    def on_step(commit: spareline.Commit) -> None:
+        state["count"] += 1
+        state["noise"] += torch.rand(()).item()
+        state["early"].data.add_(has_written)
+        if is_to_stop():
+            raise InterruptedError
+        state["sum"] += model.weight.detach()
+
+    def stay(it: loop.Loop) -> None:
+        is_whole = not (it._is_in_step or it.trainer.known.find_changes())
+        offered.extend([(state["sum"][0].item(), state["count"], state["noise"])] * is_whole)
+
+    is_told, told, event, offered = False, [], threading.Event(), []
+    state = {"sum": torch.zeros(2, 1), "early": torch.zeros(2), "count": 0, "noise": 0.0}
+    run = run_of(model := climber(), state={"it": state}, on_step=on_step)
+    monkeypatch.setitem(globals(), "IS_TOLD", False)
+    monkeypatch.setattr(step_hook, "has_caught_sigterm", is_to_stop)
+    monkeypatch.setattr(signals, "_listener", object())
+    monkeypatch.setattr(signals, "flags", Flags())
+    monkeypatch.setattr(loop.Loop, "_stay_for_last_save", stay)
+    with (
+        pytest.raises(InterruptedError),
+        closing(run.batches(lambda _: torch.ones(1), steps=5)) as batches,
+    ):
+        for batch in batches:
+            (-model(batch)).sum().backward()
+            if run.current_step == 3:
+                signals._Watched(handler)(signal.SIGTERM, None)
+            run.step()
+    noise = 0.0
+    for step in 1, 2, 3:
+        seed_everything(derive_seed(step, "update"))
+        noise += torch.rand(()).item()
+    assert offered == [(6, 3, noise)] * (not has_written) and is_to_stop()
 
 
 def test_a_repeat_on_a_stream_gets_that_steps_samples(stub):

@@ -38,6 +38,7 @@ def assert_saved(machines: Machines) -> None:  # noqa: F811
         "die",
         "ignore",
         "break",
+        "raise in on_step",
         "late",
         "native",
         "thread",

@@ -3,14 +3,16 @@
 import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from traceback import walk_tb
 
-from spareline import torch_compat
+from spareline import signals, torch_compat
 from spareline._native import SparelineError, has_caught_sigterm
+from spareline.data.microbatches import _pause_generators
 from spareline.errors import GroupBroken, RunExit
 from spareline.layout import local
 from spareline.state.attributes import differences
+from spareline.state.digest import of_tensors
 from spareline.state.shard import Content
 from spareline.state.state import State
 from spareline.training.small_state import SmallState
@@ -21,6 +23,8 @@ class StepHook:
         self._state = state
         #: False if `Run.on_takeover` takes the place of a second call.
         self.may_be_repeated = True
+        #: Whether it may call collectives, so that one rank cannot call it again by itself.
+        self.is_collective = False
         #: The state at the start of the latest call, and when it first asked for the main group.
         self._moments: list[SmallState] = []
         #: Whether that call may have had work for the main group.
@@ -40,6 +44,7 @@ class StepHook:
         )
         self._moments = [SmallState.of(state, extras)] if self.may_be_repeated else []
         self.has_work, self._is_running = False, True
+        complete = self._prepare_to_complete(on_step)
 
         def changed() -> set[str]:
             written = {name for name, _ in self._versions().items() - versions.items()}
@@ -55,7 +60,9 @@ class StepHook:
             # A state that lacks a part of `on_step` must not be saved. No count shows a write
             # through `.data`, so an average is taken to change in every step.
             usual = self._ever_changed | {name for name, it in extras.items() if it.is_large}
-            if not (has_caught_sigterm() and (_was_last_line(error) or usual <= changed())):
+            if not has_caught_sigterm():
+                raise
+            if not (_was_last_line(error) or usual <= changed() or (complete and complete())):
                 raise
             self.put_off, self.has_work = self.put_off or error, True
         finally:
@@ -68,6 +75,36 @@ class StepHook:
             for index, it in enumerate(self._moments)
             if self.has_work
         ]
+
+    def _prepare_to_complete(self, on_step: Callable[[], object]) -> Callable[[], bool] | None:
+        """After a SIGTERM, it may raise on a flag that the script's handler has set.
+
+        The result calls it again without that flag, if the state can be put back as it is now.
+        """
+        if self.is_collective or not signals.flags:
+            return None
+        start, digest, resume = SmallState.of(self._state), self._digest(), _pause_generators()
+
+        def complete() -> bool:
+            with suppress(Exception, SystemExit, KeyboardInterrupt):
+                start.put_into(self._state, is_start=True)
+                if self._digest() == digest:
+                    resume()
+                    with signals.flags.hidden():
+                        on_step()
+                    return True
+            return False
+
+        return complete
+
+    def _digest(self) -> tuple[int, str]:
+        """Of the live state, which `State.digest` knows only once the update is over."""
+        state, live = self._state, Content(dict(self._state.tensors))
+        for extra in state.extras.read().values():
+            live.update(extra)
+        buffers = {f"live {k}": getattr(*place) for k, place in state.buffers.places.items()}
+        live.tensors |= {k: it for k, it in buffers.items() if it is not None}
+        return of_tensors(live.tensors), repr((live.values, state.attributes.read()))
 
     def note_question(self) -> None:
         """The script asks whether this is the main group."""
