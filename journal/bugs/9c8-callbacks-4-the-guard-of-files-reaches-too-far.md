@@ -9,5 +9,3 @@ Id: 9c8-callbacks-4. Found by the independent test of the trainers' fixes. It wa
 **Fix.** The guard goes by the system's number of the thread. A file that the hook believes to be gone is continued at its end.
 
 **Tests.** `test_a_process_that_a_repeated_hook_forks_may_remove_files` and the next.
-
-**Left.** A hook that removes a database and creates its tables anew finds them still there and raises, as the case `callbacks_5` shows. To let it remove the file would lose the earlier rows.

@@ -4,12 +4,14 @@ import csv
 import multiprocessing
 import os
 import shutil
+import sqlite3
 import subprocess
 import sys
 import tempfile
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from urllib.request import Request, urlopen
 
 import lightning.pytorch as pl
 import pytest
@@ -17,6 +19,7 @@ import torch
 import transformers
 from lightning.pytorch.callbacks import ModelCheckpoint
 from lightning.pytorch.loggers import CSVLogger
+from moto.server import ThreadedMotoServer
 from safetensors.torch import load_file, save_file
 from torch.utils.data import DataLoader
 
@@ -26,7 +29,7 @@ import spareline
 import test_trainer_hooks
 from cluster import Cluster
 from cluster.power import Disk
-from spareline.integrations import huggingface
+from spareline.integrations import huggingface, start
 from spareline.integrations.huggingface.checkpoints import replace_model
 from spareline.integrations.kept_files import keeping_files
 from spareline.integrations.lightning import SparelineStrategy
@@ -319,6 +322,31 @@ def test_a_process_with_another_folder_goes_on_in_the_first(stub, monkeypatch, t
     assert [(it.parent.name, it.stem[-1]) for it in saved] == [("12-00", "6")]
 
 
+@pytest.fixture
+def bucket(monkeypatch):
+    (server := ThreadedMotoServer("127.0.0.1", 0, verbose=False)).start()
+    endpoint = "http://{}:{}".format(*server.get_host_and_port())
+    urlopen(Request(f"{endpoint}/bucket", method="PUT")).close()
+    settings = {"ENDPOINT_URL": endpoint, "ALLOW_HTTP": "true", "REGION": "us-east-1"}
+    for name, value in (settings | {"ACCESS_KEY_ID": "a", "SECRET_ACCESS_KEY": "b"}).items():
+        monkeypatch.setenv(f"AWS_{name}", value)
+    yield "s3://bucket/runs"
+    server.stop()
+
+
+def test_another_machine_learns_the_first_folder_from_a_bucket(stub, monkeypatch, tmp_path, bucket):
+    status, checkpoints = start._status, {"checkpoints": {"store_location": bucket}}
+    monkeypatch.setattr(start, "_status", lambda: status() | checkpoints)
+    with stopping_after(monkeypatch, stub, 3):
+        Climb(tmp_path / "12-00", 8, aim=2).lightning()
+    (tmp_path / "other-machine").mkdir()
+    monkeypatch.setenv("SPARELINE_DIR", str(tmp_path / "other-machine"))
+    with suppress(KeyError):  # It looks for the best checkpoint in its own folder.
+        Climb(tmp_path / "12-01", 8, aim=2).lightning()
+    saved = tmp_path.glob("12-*/*.ckpt")
+    assert [(it.parent.name, it.stem[-1]) for it in saved] == [("12-00", "2")]
+
+
 def test_a_save_that_is_cut_off_leaves_the_earlier_model(stub, monkeypatch, tmp_path):
     def tear(tensors, path, **_):
         Path(path).write_bytes(b"torn")
@@ -456,6 +484,37 @@ def test_a_repeated_start_hook_clears_no_folder(stub, monkeypatch, tmp_path):
             huggingface_script.build(huggingface, tmp_path, [Fresh()]).train()
         (exports / str(step)).touch()
     assert len(list(exports.iterdir())) == 2
+
+
+@pytest.mark.parametrize("library", ["huggingface", "lightning"])
+def test_a_repeated_start_hook_can_create_its_database_anew(stub, monkeypatch, tmp_path, library):
+    def begin(callback, is_main: bool) -> None:
+        if is_main:
+            shutil.rmtree(folder, ignore_errors=True)
+            folder.mkdir()
+            torch.save(stub.step, folder / "first.pt")
+            callback.log = sqlite3.connect(folder / "log.db", isolation_level=None)
+            callback.log.executescript("pragma journal_mode=wal; create table log(step)")
+            callback.log.execute(f"insert into log values ({stub.step})")
+
+    class Logging(transformers.TrainerCallback, pl.Callback):
+        def on_train_begin(self, args, state, control, **_):
+            begin(self, state.is_world_process_zero)
+
+        def on_fit_start(self, trainer, _):
+            begin(self, trainer.is_global_zero)
+
+    stub.is_owed, folder = False, tmp_path / "own"
+    for step in 2, 4:
+        with stopping_after(monkeypatch, stub, step):
+            if library == "lightning":
+                lightning_script.fit(lightning(tmp_path, Logging()), lightning_script.Classifier())
+            else:
+                huggingface_script.build(huggingface, tmp_path, [Logging()]).train()
+        (folder / str(step)).touch()
+    logs = [sqlite3.connect(it) for it in sorted(folder.glob("*log.db"))]
+    assert [it.execute("select step > 0 from log").fetchall() for it in logs] == [[(0,)], [(1,)]]
+    assert (folder / "2").exists() and torch.load(folder / "first.pt") == 0
 
 
 def test_a_new_main_process_has_what_setup_opens_on_rank_zero(stub, monkeypatch, tmp_path):

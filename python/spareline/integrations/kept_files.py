@@ -7,6 +7,7 @@ in the hook's own thread.
 
 import builtins
 import io
+import logging
 import os
 import shutil
 import threading
@@ -15,17 +16,27 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
+from uuid import uuid4
 from weakref import ref
 
 import safetensors.torch
 import torch
 from torch import nn
 
+from spareline._native import SparelineError
+
 _Function = Callable[..., Any]
+#: Calls a hook, and once more if it has stumbled over a file that it believes to be gone.
+Caller = Callable[[Callable[[], object]], None]
+# SQLite keeps a database's latest rows in files whose names end so.
+_COMPANIONS = ("", "-wal", "-shm", "-journal")
+
+_log = logging.getLogger(__name__)
+_rename = os.rename
 
 
 @contextmanager
-def keeping_files(model: nn.Module | None, *, opens_logs: bool = True) -> Iterator[None]:
+def keeping_files(model: nn.Module | None, *, opens_logs: bool = True) -> Iterator[Caller]:
     """The `model` saves nothing. With `opens_logs`, `open` may still empty a file."""
     files = _Files(opens_logs)
     guards: list[tuple[object, tuple[str, ...], _Function]] = [
@@ -47,7 +58,7 @@ def keeping_files(model: nn.Module | None, *, opens_logs: bool = True) -> Iterat
                 muted.enter_context(patch.object(module, name, guarded))
         if hasattr(type(model), "save_pretrained"):
             muted.enter_context(patch.object(type(model), "save_pretrained"))
-        yield
+        yield files.call
 
 
 class _Files:
@@ -61,6 +72,39 @@ class _Files:
         self._own: set[Path] = set()
         self._kept: set[Path] = set()
         self._diverted: list[tuple[ref[Any], Path]] = []
+        #: Where those are that had to make way, by their usual place.
+        self._aside: dict[Path, Path] = {}
+
+    def call(self, hook: Callable[[], object]) -> None:
+        """A library that this does not cover may insist on a new file, as a database does."""
+        try:
+            hook()
+            return
+        except Exception as error:
+            if isinstance(error, SparelineError) or not self._kept:
+                raise
+        prefix = f"earlier-{uuid4().hex[:8]}-"
+        for path in {Path(f"{it}{end}") for it in self._kept for end in _COMPANIONS}:
+            if path.is_file() and path not in self._aside:
+                _rename(path, aside := path.with_name(prefix + path.name))
+                self._aside[path] = aside
+        try:
+            hook()
+        finally:
+            self._put_back_all()
+
+    def _put_back_all(self) -> None:
+        taken = [it for it in self._aside if os.path.lexists(it)]
+        for path in taken:
+            _log.warning("a hook has made %s anew, and the earlier is %s", path, self._aside[path])
+        for path in {Path(f"{it}{end}") for it in taken for end in _COMPANIONS}:
+            self._aside.pop(path, None)
+        for path in list(self._aside):
+            self._put_back(path)
+
+    def _put_back(self, path: Path) -> None:
+        if path in self._aside and not os.path.lexists(path):
+            _rename(self._aside.pop(path), path)
 
     def close(self) -> None:
         """A file that the hook has left open is a log, and goes on at the real one's end."""
@@ -101,7 +145,8 @@ class _Files:
         self.create(lambda _: plain(src, dst, *args, **options), dst)
 
     def remove(self, plain: _Function, path: Any, *, dir_fd: int | None = None) -> None:
-        if _is_in(place := _resolved(path, dir_fd), self._own) or not os.path.lexists(place):
+        is_gone = not os.path.lexists(place := _resolved(path, dir_fd))
+        if _is_in(place, self._own) or (is_gone and place not in self._aside):
             plain(path, dir_fd=dir_fd)
         else:
             self._kept.add(place)
@@ -109,6 +154,8 @@ class _Files:
     def rename(self, plain: _Function, src: Any, dst: Any, **folders: int | None) -> None:
         source = _resolved(src, folders.get("src_dir_fd"))
         target = _resolved(dst, folders.get("dst_dir_fd"))
+        self._put_back(source)
+        self._put_back(target)
         is_folder, is_own = source.is_dir() and not source.is_symlink(), _is_in(source, self._own)
         if is_free := _is_in(target, self._own) or not os.path.lexists(target):
             self._own.add(target)
@@ -126,7 +173,8 @@ class _Files:
     def _may_write(self, path: Any) -> bool:
         if not isinstance(path, str | bytes | os.PathLike):
             return True
-        if not os.path.lexists(place := _resolved(path)):
+        self._put_back(place := _resolved(path))
+        if not os.path.lexists(place):
             self._own.add(place)
         return _is_in(place, self._own) or not (place.is_file() and place.stat().st_size)
 

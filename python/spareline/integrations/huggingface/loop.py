@@ -511,12 +511,13 @@ class Loop:
             self.run.evaluating(),
             self._inputs.loading(),
             nullcontext() if are_known else undoing_changes(self.run, self._model, callbacks),
-            keeping_files(self._trainer.model),
+            keeping_files(self._trainer.model) as call,
             replaced(self, "_hook_saves", False),
             # The other ranks are not there to gather the weights.
             replaced(self._trainer, "save_model", lambda *_, **__: None),
         ):
-            self._call(hook, callbacks, **extra)
+            for callback in callbacks:
+                call(partial(self._call, hook, [callback], **extra))
 
     def _log_initial(self, logs: dict[str, Any]) -> None:
         step = self._state.global_step

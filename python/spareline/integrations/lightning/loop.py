@@ -772,10 +772,10 @@ class Loop:
         with (
             replaced(self._trainer, "save_checkpoint", lambda *_, **__: None),
             replaced(self._module, "log", lambda *_, **__: None),
-            self._start_hooks.undoing_changes(self.run),
+            self._start_hooks.undoing_changes(self.run) as call,
         ):
-            for call in calls:
-                call()
+            for hook in calls:
+                call(hook)
         self.load_records(counted)
 
     def save_records(self) -> dict[str, Any]:

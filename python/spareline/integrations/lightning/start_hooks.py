@@ -21,7 +21,7 @@ from spareline.heuristics import Check
 from spareline.integrations.encoding import decode, encode
 from spareline.integrations.files import replace
 from spareline.integrations.hooks import names_in, overrides, scripts_hooks
-from spareline.integrations.kept_files import keeping_files
+from spareline.integrations.kept_files import Caller, keeping_files
 from spareline.integrations.repeats import undoing_changes
 from spareline.integrations.start import Start
 
@@ -55,16 +55,16 @@ class StartHooks:
         return [it for it, always in calls if always or (not is_sharded and _asks_rank(it.func))]
 
     @contextmanager
-    def undoing_changes(self, run: Run) -> Iterator[None]:
+    def undoing_changes(self, run: Run) -> Iterator[Caller]:
         """A log stays open. So does an attribute that has had no value in this process."""
         before = self._attributes()
         known = self._set_at_first | set(before)
         with (
             undoing_changes(run, self._module, self._trainer.callbacks),
-            keeping_files(self._module),
+            keeping_files(self._module) as call,
             _keeping_values(self._trainer.datamodule),
         ):
-            yield
+            yield call
             now = self._attributes().items()
             opened = {k: v for k, v in now if k not in known or _is_log(v, before.get(k))}
         vars(self._module).update(opened)
