@@ -2,6 +2,7 @@
 
 from copy import copy
 from pathlib import Path
+from types import SimpleNamespace
 
 import lightning.pytorch as pl
 import pytest
@@ -12,7 +13,7 @@ from torch.utils.data import DataLoader
 import huggingface_script
 import lightning_script
 from cluster import Cluster
-from spareline.integrations import huggingface
+from spareline.integrations import huggingface, start
 from spareline.integrations.lightning import SparelineStrategy
 from test_huggingface import curves
 from trainer_faults import start_from_store, stopping_after, use_stub
@@ -158,6 +159,54 @@ def test_an_epoch_has_every_sample_and_every_step_once(stub, monkeypatch, tmp_pa
     share = 0 if takes == "everything" else 1
     assert (second.weight - share * first.weight).tolist() == [1] * 48
     assert (second.steps - share * first.steps).tolist() == [1] * 6 + [0] * 6
+
+
+@pytest.mark.parametrize("library", ["huggingface", "lightning"])
+def test_start_hooks_see_the_weights_from_the_store(stub, monkeypatch, tmp_path, library: str):
+    class Model(Counting):
+        def validation_step(self, *_):
+            self.log("total", self.weight.sum(), batch_size=1)
+
+    def begin(model: Model) -> None:
+        model.baseline = model.weight.sum().item()
+        model.scale.add_(1)
+        model.steps.requires_grad_(False).add_(1)
+
+    class Beginning(transformers.TrainerCallback):
+        def on_train_begin(self, *_, model, **__):
+            begin(model)
+
+    class Starting(pl.Callback):
+        def on_train_start(self, trainer, model):
+            begin(model)
+
+    def train(name: str, max_steps: int) -> Model:
+        model, data = Model(), [{"labels": it} for it in range(48)]
+        model.clock, model.baseline = lambda: SimpleNamespace(global_step=0), -1.0
+        model.register_buffer("scale", torch.zeros(2), persistent=False)
+        if library == "lightning":
+            options = {"logger": False, "accelerator": "cpu", "max_steps": max_steps}
+            options |= {"default_root_dir": tmp_path / name, "callbacks": [Starting()]}
+            trainer = pl.Trainer(strategy=SparelineStrategy(), **options)
+            totals.append(trainer.validate(model, DataLoader(data[:1]))[0]["total"])
+            trainer.fit(model, DataLoader(data, 8))
+        else:
+            options = {"use_cpu": True, "max_steps": max_steps, "max_grad_norm": 0}
+            options |= {"optim": "sgd", "learning_rate": 1.0, "lr_scheduler_type": "constant"}
+            arguments = huggingface.TrainingArguments(str(tmp_path / name), **options)
+            huggingface.Trainer(model, arguments, None, data, callbacks=[Beginning()]).train()
+        return model
+
+    totals: list[float] = []
+    train("first", 3)
+    origin = start_from_store(monkeypatch, stub, takes="weights")
+    status, named = start._status, {"checkpoints": {"origin": "the first"}}
+    monkeypatch.setattr(start, "_status", lambda: status() | named)
+    monkeypatch.setattr(start, "Origin", lambda _: origin)
+    monkeypatch.setattr(start, "_verdicts", {})
+    model = train("second", 1)
+    assert (model.baseline, model.weight.sum(), model.steps.requires_grad) == (24, 32, False)
+    assert totals in ([], [0, 24]) and model.scale.tolist() == [1, 1]
 
 
 FIRST_EVALUATION = """

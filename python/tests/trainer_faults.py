@@ -160,8 +160,8 @@ def stopping_after(monkeypatch, stub: StubRun, step: int) -> Iterator[None]:
     assert stub.step == step
 
 
-def start_from_store(monkeypatch, stub: StubRun, seed: int = 0, takes: str = "everything") -> None:
-    """Makes the stub's run a new one, whose origin is the checkpoint that it has now."""
+def start_from_store(monkeypatch, stub: StubRun, seed: int = 0, takes: str = "everything"):
+    """Makes the stub's run a new one. Returns its origin, the checkpoint that it has now."""
     shards, step = stub.shards, stub.step + stub.unused_steps
 
     def read(each) -> tuple[int, list[int], list]:
@@ -175,6 +175,7 @@ def start_from_store(monkeypatch, stub: StubRun, seed: int = 0, takes: str = "ev
     monkeypatch.setattr("spareline.training.trainer.Trainer._origin", lambda _: origin)
     stub.id, stub.step, stub.unused_steps = stub.id + 1, updates, -updates
     stub.shards, stub.digest = [], None
+    return origin
 
 
 def change_settings(monkeypatch, run: spareline.Run, after: int) -> None:

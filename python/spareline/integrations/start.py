@@ -14,21 +14,24 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from contextlib import AbstractContextManager, nullcontext, suppress
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
 from torch import nn
 
 from spareline import job
-from spareline._native import Origin
+from spareline._native import BadInputError, Origin
 from spareline.connection import host_name, setting
 from spareline.integrations.files import replace, sync
 from spareline.integrations.first_folder import common_places
 from spareline.integrations.first_weights import first_weights
+from spareline.integrations.hooks import replaced
 from spareline.parallel import replica_group
 
 _FIRST_SLOT = "g0r0"
+_LENDING = "first-weights"
 # The coordinators may start after the workers.
 _STATUS_WAIT_S = 120
 # A main process that is slower than this may get another group than the first.
@@ -88,11 +91,29 @@ class Start:
             # It has opened the logs, so it should stay the main process.
             os.environ["SPARELINE_SLOT"] = _FIRST_SLOT
 
-    def with_first_weights(self, model: nn.Module) -> AbstractContextManager[None]:
+    def with_first_weights(self, model: nn.Module) -> AbstractContextManager[object]:
         """For an evaluation before training."""
-        if self._origin is None or self._origin.takes != "weights" or self._follows_another():
+        if (origin := self._lender()) is None:
             return nullcontext()
-        return first_weights(model, self._origin, is_new_run=self._is_new_run)
+        return first_weights(model, origin, is_new_run=self._is_new_run)
+
+    @contextmanager
+    def hooks_with_first_weights(self, model: nn.Module) -> Iterator[None]:
+        """Their changes to the weights are undone, either in all processes of a run or in none."""
+        with ExitStack() as lent:
+            if (origin := self._lender()) and self.folder and self._is_open(_LENDING):
+                is_lent = False
+                with suppress(BadInputError):  # The hooks have yet to build or unfreeze it.
+                    loan = first_weights(
+                        model, origin, is_new_run=self._is_new_run, may_differ=True
+                    )
+                    is_lent = lent.enter_context(loan)
+                if is_lent:
+                    self.may_choose(_LENDING)
+                    lent.enter_context(replaced(self, "_origin", None))
+                elif not (self.folder / _LENDING).exists():
+                    lent.close()
+            yield
 
     def let_main_join_first(self) -> None:
         """Unless the launcher deals out the slots, the first process to join gets the first."""
@@ -112,8 +133,8 @@ class Start:
         """For a choice that holds for a whole run. False if the run has trained without it."""
         if self.folder is None or (mark := self.folder / name).exists():
             return True
-        if self.folder.with_name(f"spareline-{self._run_id}.records").exists():
-            return mark.exists()
+        if not self._is_open(name):
+            return False
         self.folder.mkdir(parents=True, exist_ok=True)
         mark.touch()
         sync(mark)
@@ -158,6 +179,15 @@ class Start:
                 return self.read(note)
             time.sleep(0.1)
         return content
+
+    def _is_open(self, choice: str) -> bool:
+        assert self.folder is not None
+        has_trained = self.folder.with_name(f"spareline-{self._run_id}.records").exists()
+        return not has_trained or (self.folder / choice).exists()
+
+    def _lender(self) -> Origin | None:
+        takes_weights = self._origin is not None and self._origin.takes == "weights"
+        return self._origin if takes_weights and not self._follows_another() else None
 
     def _places(self) -> list[Path]:
         if self.folder is None:

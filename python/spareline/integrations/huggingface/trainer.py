@@ -46,7 +46,7 @@ class Trainer(transformers.Trainer):
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         # Any group may become the main one, so each rank 0 prepares for that, as for the Hub.
         super().__init__(*args, **kwargs)
-        self._start = Start()
+        self._start, self._first_weights = Start(), ExitStack()
         self._start.elect(self.args.output_dir or "")
         self._show_who_is_main()
         vars(self.callback_handler)["call_event"] = self._call_event
@@ -81,6 +81,7 @@ class Trainer(transformers.Trainer):
         with (
             self._saving_only_if_main(),
             deferring(),
+            self._first_weights,
             replaced(self, "get_train_dataloader", load),
             replaced(self.callback_handler, "on_step_begin", self._begin_step),
         ):
@@ -147,6 +148,7 @@ class Trainer(transformers.Trainer):
     def _run_epoch(self, *_: Any, model: Any = None, **options: Any) -> None:
         """Runs all epochs, because a host may join in any of them."""
         assert self._start is not None
+        self._first_weights.close()
         self._start.let_main_join_first()
         began_as_main = self.is_world_process_zero()
         self._set_main(False)
@@ -175,6 +177,8 @@ class Trainer(transformers.Trainer):
         with ExitStack() as around:
             if self._loop is None:
                 self._show_who_is_main()
+                if hook == "on_train_begin":
+                    self._lend_first_weights()
             is_early = self._loop is None and hook in _MAIN_GROUP_HOOKS
             # A sharded model may be saved with collectives, which a new rank must repeat.
             if is_early and args.world_size == 1:
@@ -192,6 +196,12 @@ class Trainer(transformers.Trainer):
             elif is_early and self._start is not None and self._start.is_late:
                 around.enter_context(keeping_files(None, opens_logs=False))
             return type(handler).call_event(handler, hook, args, state, control, **kwargs)
+
+    def _lend_first_weights(self) -> None:
+        assert self._start is not None and self.model is not None
+        callbacks = (it for it in self.callback_handler.callbacks if not _is_reporter(it))
+        if scripts_hooks(callbacks, "on_train_begin", "on_epoch_begin"):
+            self._first_weights.enter_context(self._start.hooks_with_first_weights(self.model))
 
     def _may_save(self) -> bool:
         if self._loop is None or self._loop.has_ended:

@@ -26,7 +26,6 @@ from lightning.pytorch.callbacks import (
 from lightning.pytorch.loggers.utilities import _log_hyperparams
 from lightning.pytorch.trainer import call as hook_calls
 from torch import Tensor
-from torchmetrics import Metric
 
 from spareline import Commit, Run, SparelineError
 from spareline.data.microbatches import Place, by_place
@@ -52,13 +51,12 @@ from spareline.integrations.lightning.folders import Folders, is_in_folder, stat
 from spareline.integrations.lightning.modes import Modes
 from spareline.integrations.lightning.position import Position
 from spareline.integrations.lightning.start_hooks import StartHooks
-from spareline.integrations.lightning.support import check_prepared
+from spareline.integrations.lightning.support import check_prepared, exclude_metrics
 from spareline.integrations.lightning.validation import SharedValidation
 from spareline.integrations.records import Records
 from spareline.integrations.start import Start
 from spareline.integrations.step_ends import StepEnds, needs_pass
 from spareline.state.extras import Counters
-from spareline.state.model import exclude_from_state
 
 _MAY_RUN_AT_COMMIT = ("on_train_batch_end", "on_train_epoch_end", "on_train_epoch_start")
 # The script's code in these can reach the gradient, so the variables that it reads are watched.
@@ -170,9 +168,7 @@ class Loop:
         }
         for owner in (*trainer.callbacks, self._module):
             check_marked_hooks(owner, _MAY_RUN_AT_COMMIT)
-        for module in self._module.modules():
-            if isinstance(module, Metric):
-                exclude_from_state(module)
+        exclude_metrics(self._module)
         self._observers = [each for each in trainer.callbacks if not _has_commit_hook(each)]
         state: dict[str, Any] = {"progress": self._progress}
         for index, config in enumerate(trainer.lr_scheduler_configs):

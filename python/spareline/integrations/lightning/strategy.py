@@ -25,15 +25,30 @@ from spareline.connection import host_folder
 from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.files import sync
-from spareline.integrations.hooks import replaced
+from spareline.integrations.hooks import replaced, scripts_hooks
 from spareline.integrations.lightning import logs
 from spareline.integrations.lightning.folders import Folders
 from spareline.integrations.lightning.loop import Loop
 from spareline.integrations.lightning.start_hooks import from_rank_zero, share_statistics
-from spareline.integrations.lightning.support import can_rename, check_trainer, in_foreground
+from spareline.integrations.lightning.support import (
+    can_rename,
+    check_trainer,
+    exclude_metrics,
+    in_foreground,
+)
 from spareline.integrations.start import Start
 from spareline.parallel import replica_group
 from spareline.world import known_groups
+
+# The last ones run in the sanity check.
+_SEE_FIRST_WEIGHTS = (
+    "on_fit_start",
+    "on_train_start",
+    "on_sanity_check_start",
+    "on_sanity_check_end",
+    "on_validation_epoch_end",
+    "on_validation_end",
+)
 
 
 class _ForAllGroups(int):
@@ -57,7 +72,7 @@ class _Strategy(Strategy):
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self._start = Start()
-        self._preparing_data = ExitStack()
+        self._preparing_data, self._first_weights = ExitStack(), ExitStack()
         #: The start hooks' distributed checkpoints. A new rank must repeat the collectives of its
         #: group's set-up, so one group cannot write them alone until it has its first batch.
         self._early_saves: list[tuple[str, Callable[[str], None]]] = []
@@ -105,8 +120,18 @@ class _Strategy(Strategy):
         if trainer.state.fn == TrainerFn.FITTING:
             vars(trainer.fit_loop)["run"] = partial(self._fit, trainer)
 
+    def setup(self, trainer: Any) -> None:
+        super().setup(trainer)
+        module = trainer.lightning_module
+        exclude_metrics(module)
+        hooks = scripts_hooks([module, *trainer.callbacks], *_SEE_FIRST_WEIGHTS)
+        are_read = hooks or trainer.state.fn != TrainerFn.FITTING
+        if are_read and self._loop is None and trainer.ckpt_path is None:
+            self._first_weights.enter_context(self._start.hooks_with_first_weights(module))
+
     def teardown(self) -> None:
         """After an exception, the loggers have flushed by now."""
+        self._first_weights.close()
         self._show_rank(self.is_global_zero)
         super().teardown()
 
@@ -227,6 +252,7 @@ class _Strategy(Strategy):
         assert self._data is not None and self._folders is not None
         fit.reset()
         fit.on_run_start()
+        self._first_weights.close()
         self._folders.note_names_from_hooks()
         # On SIGTERM Lightning would stop training. Spareline hands this host's slot to a spare.
         trainer._signal_connector.teardown()

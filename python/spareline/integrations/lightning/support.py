@@ -7,10 +7,13 @@ from typing import Any
 from lightning.pytorch import Callback, LightningModule, callbacks
 from lightning.pytorch.callbacks.spike import SpikeDetection
 from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
+from torch import nn
 from torch.utils.data import IterableDataset, SequentialSampler
+from torchmetrics import Metric
 
 from spareline.errors import refusal
 from spareline.integrations.hooks import overrides
+from spareline.state.model import exclude_from_state
 
 _TUNE_FIRST = "tune in a script of its own, and set the result here"
 _STEPS = "use max_steps or max_epochs"
@@ -172,3 +175,9 @@ def _check_sharded(trainer: Any) -> None:
             f"{names[0]} is not supported for a sharded model",
             "remove it; to clip, use gradient_clip_val",
         )
+
+
+def exclude_metrics(model: nn.Module) -> None:
+    for module in model.modules():
+        if isinstance(module, Metric):
+            exclude_from_state(module)
