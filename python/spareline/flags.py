@@ -1,61 +1,75 @@
-"""Notes the variables by which a signal's handler tells the script to end."""
+"""Notes the variables that a function of the script's sets, so that a call can do without that.
+
+They are the flags of a signal's handler, or the times and counts by which `on_step` decides.
+"""
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from copy import copy
-from functools import partial
+from datetime import date
+from functools import cache, partial
+from numbers import Number
 from operator import is_
-from types import CellType, FunctionType, MethodType
+from types import CellType, FunctionType, MethodType, ModuleType
 from typing import Any
+
+from spareline.script import is_scripts_own
 
 _HOLDERS_MAX = 256
 _ITEMS_MAX = 10_000
 _MISSING = object()
 
+_is_scripts_own = cache(is_scripts_own)
+
 
 class Flags:
-    def __init__(self) -> None:
-        #: Each place that a handler has changed, and what it had before the first signal.
+    def __init__(self, *, only_plain: bool = False) -> None:
+        self._only_plain = only_plain
+        #: Each place that has changed, and what it had at first.
         self._earlier: dict[tuple[int, object], tuple[Any, object, object]] = {}
 
     def __bool__(self) -> bool:
         return bool(self._earlier)
 
     @contextmanager
-    def noting(self, handler: Callable[..., object]) -> Iterator[None]:
-        found = [(it, _read(it)) for it in _holders(handler)]
+    def noting(
+        self, function: Callable[..., object], is_wanted: Callable[[], bool] = lambda: True
+    ) -> Iterator[None]:
+        holders, names = _holders(function)
+        found = [(it, _read(it)) for it in holders]
         try:
             yield
         finally:
-            for holder, before in found:
+            for holder, before in found if is_wanted() else ():
                 now = _read(holder)
-                for key in before.keys() | now.keys():
-                    if not _is_same(
-                        holder, old := before.get(key, _MISSING), now.get(key, _MISSING)
-                    ):
+                # Another thread may have changed any other global.
+                for key in names if "__builtins__" in now else before.keys() | now.keys():
+                    old, new = before.get(key, _MISSING), now.get(key, _MISSING)
+                    is_noted = not self._only_plain or (_is_plain(old) and _is_plain(new))
+                    if is_noted and not _is_same(holder, old, new):
                         self._earlier.setdefault((id(holder), key), (holder, key, old))
 
     @contextmanager
     def hidden(self) -> Iterator[None]:
-        """Inside the block they are as if no signal had come."""
-        places = list(self._earlier.values())
-        later = [(holder, key, _read(holder).get(key, _MISSING)) for holder, key, _ in places]
-        for place in places:
-            _write(*place)
+        """The block finds them as they were at first. Those that it leaves so are set again."""
+        places = [(*it, _read(it[0]).get(it[1], _MISSING)) for it in self._earlier.values()]
+        for holder, key, old, _ in places:
+            _write(holder, key, old)
         try:
             yield
         finally:
-            for place in later:
-                _write(*place)
+            for holder, key, old, new in places:
+                if _is_same(holder, old, _read(holder).get(key, _MISSING)):
+                    _write(holder, key, new)
 
 
-def _holders(handler: object) -> list[Any]:
-    """The tables that the handler's code can reach by the names in it, nearest first."""
+def _holders(function: object) -> tuple[list[Any], set[str]]:
+    """The tables that its code can reach by the names in it, nearest first, and those names."""
     holders: list[Any] = []
     names: set[str] = set()
-    reached, seen = [handler], set[int]()
+    reached, seen = [function], set[int]()
     for it in reached:
-        if id(it) in seen or len(holders) >= _HOLDERS_MAX:
+        if id(it) in seen or len(holders) >= _HOLDERS_MAX or _is_a_librarys(it):
             continue
         seen.add(id(it))
         if isinstance(it, FunctionType):
@@ -75,7 +89,17 @@ def _holders(handler: object) -> list[Any]:
         else:
             with suppress(TypeError):  # It has no attributes.
                 reached += [vars(type(it)).get("__call__"), vars(it), type(it)]
-    return holders
+    return holders, names
+
+
+def _is_a_librarys(code: object) -> bool:
+    if isinstance(code, ModuleType):
+        return not _is_scripts_own(vars(code).get("__name__"))
+    return isinstance(code, FunctionType | type) and not _is_scripts_own(code.__module__)
+
+
+def _is_plain(value: object) -> bool:
+    return value is None or value is _MISSING or isinstance(value, Number | str | date)
 
 
 def _read(holder: Any) -> dict[Any, Any]:
@@ -102,6 +126,7 @@ def _write(holder: Any, key: Any, value: Any) -> None:
     elif isinstance(holder, dict):
         holder[key] = value
     elif value is _MISSING:
-        delattr(holder, key)
+        with suppress(AttributeError, ValueError):
+            delattr(holder, key)
     else:
         setattr(holder, key, value)

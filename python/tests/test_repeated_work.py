@@ -18,6 +18,8 @@ from spareline.flags import Flags
 from spareline.training import loop, step_hook
 from trainer_faults import stopping_after, use_stub
 
+IS_TOLD = False
+
 
 @pytest.fixture
 def stub(monkeypatch, tmp_path):
@@ -106,6 +108,32 @@ def test_so_does_a_table_outside_the_state_dict(stub):
     assert saved == [1, 2, 3, 4, 5, 6]
 
 
+@pytest.mark.parametrize("place", ["variable", "key", "attribute"])
+def test_an_export_whose_moment_a_clock_decides_is_repeated(stub, monkeypatch, place: str):
+    class Timer:
+        def is_due(self, now: float) -> bool:
+            if is_due := now >= getattr(self, "latest", 0.0) + 3:
+                self.latest = now
+            return is_due
+
+    def on_step(commit: spareline.Commit) -> None:
+        nonlocal latest, calls
+        now, calls = float(commit.step), calls + 1
+        if place == "variable" and now >= latest + 3:
+            latest = now
+        elif place == "key" and now >= times["latest"] + 3:
+            times["latest"] = now
+        elif not (place == "attribute" and timer.is_due(now)):
+            return
+        saved.extend([commit.step] * run.is_main)
+
+    latest, times, timer, calls = 0.0, {"latest": 0.0}, Timer(), 0
+    stub.not_main_in, saved, reports, model = {3}, [], [], climber()
+    monkeypatch.setattr(launcher, "report", reports.append)
+    climb(model, run := run_of(model, on_step=on_step))
+    assert (saved, calls) == ([3, 6], 6) and {"lost_work": 3} not in reports
+
+
 def test_work_that_a_repeat_does_not_reach_is_reported(stub, monkeypatch):
     def on_step(commit: spareline.Commit) -> None:
         if commit.step not in seen and (seen.add(commit.step) or run.is_main):
@@ -168,16 +196,17 @@ def test_on_step_that_raises_on_a_flag_is_completed(stub, monkeypatch, flag, has
         now = False
 
     def handler(*_: object) -> None:
+        global IS_TOLD
         nonlocal is_told
         is_told |= flag == "cell"
-        globals()["IS_TOLD"] = flag == "global"
+        IS_TOLD = flag == "global"
         Killer.now = flag == "class"
         told.extend([True] * (flag == "list"))
         if flag == "event":
             event.set()
 
     def is_to_stop() -> bool:
-        return bool(is_told or globals().get("IS_TOLD") or Killer.now or told or event.is_set())
+        return bool(is_told or IS_TOLD or Killer.now or told or event.is_set())
 
     def on_step(commit: spareline.Commit) -> None:
         state["count"] += 1

@@ -15,6 +15,7 @@ import torch
 from spareline import launcher
 from spareline._native import Host, SparelineError, Task, has_caught_sigterm
 from spareline.errors import GroupBroken
+from spareline.flags import Flags
 from spareline.training.repeated_hook import Kept, RepeatedHook, Yes
 from spareline.training.small_state import SmallState
 from spareline.training.trainer import Trainer
@@ -157,14 +158,17 @@ class FollowUp:
         with closing(Kept(trainer)) as kept, trainer.updating():
             moments = [*map(SmallState.decode, trainer.figures_of(step).get("moments", ()))]
             # A rank that has only loaded the step would take another way than its mates.
+            flags = Flags()
             if trainer.commit and trainer.commit.log_step == step and trainer.sharding is None:
                 moments = trainer.update.hook.with_own_tensors(moments)
+                flags = trainer.update.hook.flags
             repeat = RepeatedHook(trainer, kept, moments)
             try:
-                repeat.rewind()
-                self._repeat = repeat
-                with repeat:
-                    trainer.setup.on_step(trainer.commit_of(step, updates))
+                with flags.hidden():
+                    repeat.rewind()
+                    self._repeat = repeat
+                    with repeat:
+                        trainer.setup.on_step(trainer.commit_of(step, updates))
             except (SparelineError, GroupBroken):
                 raise
             except Exception as error:

@@ -3,13 +3,14 @@
 import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from traceback import walk_tb
 
 from spareline import signals, torch_compat
 from spareline._native import SparelineError, has_caught_sigterm
 from spareline.data.microbatches import _pause_generators
 from spareline.errors import GroupBroken, RunExit
+from spareline.flags import Flags
 from spareline.layout import local
 from spareline.state.attributes import differences
 from spareline.state.digest import of_tensors
@@ -27,6 +28,8 @@ class StepHook:
         self.is_collective = False
         #: The state at the start of the latest call, and when it first asked for the main group.
         self._moments: list[SmallState] = []
+        #: The plain variables that it has set, such as the time of the latest export.
+        self.flags = Flags()
         #: Whether that call may have had work for the main group.
         self.has_work = False
         self._is_running = False
@@ -44,7 +47,10 @@ class StepHook:
         )
         self._moments = [SmallState.of(state, extras)] if self.may_be_repeated else []
         self.has_work, self._is_running = False, True
-        complete = self._prepare_to_complete(on_step)
+        complete, self.flags = self._prepare_to_complete(on_step), Flags(only_plain=True)
+        noting = (
+            self.flags.noting(on_step, lambda: self.has_work) if self._moments else nullcontext()
+        )
 
         def changed() -> set[str]:
             written = {name for name, _ in self._versions().items() - versions.items()}
@@ -52,7 +58,7 @@ class StepHook:
             return {*written, *entries, *differences(attributes, state.attributes.read())}
 
         try:
-            with self._putting_off_exits():
+            with self._putting_off_exits(), noting:
                 on_step()
         except (SparelineError, GroupBroken, RunExit):
             raise
