@@ -1,6 +1,7 @@
 """What a trainer's hooks decide is the same in every process, and survives a stop and a fault."""
 
 import random
+from copy import copy
 from pathlib import Path
 
 import lightning.pytorch as pl
@@ -203,6 +204,18 @@ class Counting(Saved):
 def test_a_callbacks_state_counts_each_step_once(stub, train, is_owed: bool):
     stub.is_owed, stub.not_main_in = is_owed, {4, 9, 12}
     train(Counting, 2, 8)
+    assert Counting.latest == 1 + 12
+
+
+@pytest.mark.parametrize("step", [2, 5])
+def test_a_rewind_returns_a_callbacks_state_to_its_step(stub, monkeypatch, train, step: int):
+    with stopping_after(monkeypatch, stub, step):
+        train(Counting)
+    target = copy(stub)
+    with stopping_after(monkeypatch, stub, 8):
+        train(Counting)
+    stub.rewind(target)
+    train(Counting)
     assert Counting.latest == 1 + 12
 
 

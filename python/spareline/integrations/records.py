@@ -13,7 +13,8 @@ The trainer's files change only by a replacement of that file, and only its owne
   place, or that take an old one away. If their owner dies in between, the next one makes them.
   The checkpoint, the records and the renames are each synced before the next of these begins.
 - The records of each step that has evaluated or saved are kept. After a rewind, the latest that led
-  to the present weights apply, and the files of the other steps are set aside.
+  to the present weights apply, with what callbacks have changed since. The files of the other
+  steps are set aside.
 - A run that continues another in the same folder begins with the records of that checkpoint.
 - They have the digest of their step's state. If `accept-loss` gives that
   step another, it and all later ones count as abandoned too. So do the steps after the run's end.
@@ -46,6 +47,7 @@ from spareline import Run, tree
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations import ranks
 from spareline.integrations.branch import Branch
+from spareline.integrations.callback_history import CallbackHistory, latest_states, with_states
 from spareline.integrations.encoding import decode, encode, fingerprint
 from spareline.integrations.files import sync
 from spareline.integrations.first_folder import FirstFolder
@@ -154,6 +156,7 @@ class Records:
         self._files: list[_File] = []
         #: Only rank 0 has it, but all ranks of its group know that.
         self._claim: Path | None = None
+        self._history: CallbackHistory | None = None
         self._has_claimed = self._is_superseded = False
         #: The step in the name of its latest claim.
         self._claimed_in = 0
@@ -528,11 +531,14 @@ class Records:
             self._load(values, int(header.get("updates", self._recorded)))
 
     def _load(self, values: dict[str, Any], as_of: int) -> None:
-        """Records from before the latest epoch must not undo what its start has done."""
-        if as_of <= self._begun_after:
-            values = values | {"callbacks": values["callbacks"] | deepcopy(self._begun)}
         self._as_of = as_of
-        self._keeper.load_records(values)
+        self._keeper.load_records(self._with_epochs_start(values, as_of))
+
+    def _with_epochs_start(self, values: dict[str, Any], as_of: int) -> dict[str, Any]:
+        """Records from before the latest epoch must not undo what its start has done."""
+        if as_of > self._begun_after:
+            return values
+        return values | {"callbacks": values["callbacks"] | deepcopy(self._begun)}
 
     def _find_first_folder(self) -> bytes:
         first = None if self._path.exists() else self._first_folder.read(self._run.id)
@@ -574,6 +580,10 @@ class Records:
         lost = [(it.place(old), it.aside(suffix)) for it in files if it.log_step >= end]
         earlier = self._kept_before(end, self._own_folder, self._branch)
         earlier = earlier or self._rewindable(self._at_start()[0])
+        earlier = self._with_epochs_start(earlier, earlier.get("updates", 0))
+        earlier = self._with_later_states(earlier, end, self._own_folder, self._branch)
+        if is_lost and self._history is not None and self._owns():
+            self._history.void_from(self._latest)
         self._load(values | earlier, earlier.get("updates", 0))
         shared = [self._updates - 1] if is_lost else []
         if old.rewinds != self._branch.rewinds:
@@ -600,6 +610,12 @@ class Records:
         content = ranks.from_rank_0(find)
         return decode(content, self._device)[1] if content else {}
 
+    def _with_later_states(
+        self, values: dict[str, Any], end: float, folder: Path, branch: Branch
+    ) -> dict[str, Any]:
+        find = partial(latest_states, folder, branch, values.get("updates", 0), end)
+        return with_states(values, ranks.from_rank_0(find), self._device)
+
     def _at_start(self) -> tuple[dict[str, Any], list[_File]]:
         """The records and the files of step 0: those of a continued run, if it had this folder."""
         initial = deepcopy(self._initial)
@@ -612,7 +628,8 @@ class Records:
         branch, step = Branch.of(origin["counters"], last), int(header["step"])
         if step > last or not branch.has(int(header.get("updates", step)), step):
             folder = self._folder / f"_spareline-{origin['run']}"
-            values |= self._kept_before(last + 1, folder, branch) or initial
+            earlier = self._kept_before(last + 1, folder, branch) or initial
+            values |= self._with_later_states(earlier, last + 1, folder, branch)
         latest = Branch(json.loads(header.get("rewinds", "[]")))
         files = [
             # In this run's log they lie at or before step 0.
@@ -635,7 +652,7 @@ class Records:
         for other in others:
             with suppress(FileNotFoundError):
                 shutil.rmtree(other.rename(self._own_folder / f"lost-{other.name}"), True)
-        self._claim = claim
+        self._claim, self._history = claim, CallbackHistory(self._own_folder)
         if not self._path.exists():
             self._first_folder.write(self._run.id, self._folder)
         Moves(*json.loads(self._header().get("moves", "[]"))).make()
@@ -675,7 +692,8 @@ class Records:
         if self._claim is None:
             return False
         kept = self._own_folder / f"step-{self._latest}-{self._updates}"
-        if self._run.current_log_step > self._latest:  # A save in a pass reopens no earlier work.
+        is_in_pass = self._run.current_log_step > self._latest
+        if is_in_pass:  # A save there reopens no earlier work.
             is_midway, keep = self.is_midway, keep and not kept.exists()
         try:
             if self._owns():
@@ -687,6 +705,8 @@ class Records:
             self._replace(self._path, values, header)
             if keep:
                 self._replace(kept, self._rewindable(values), {"digest": self._digest})
+            if self._history is not None and not is_in_pass:
+                self._history.append(self._latest, self._updates, values["callbacks"])
         except FileNotFoundError:
             if self._claim.exists():
                 raise
