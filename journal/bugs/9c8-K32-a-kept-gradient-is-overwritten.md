@@ -12,4 +12,7 @@ Ids: 9c8-K32. Found by the audit of the known issues.
 
 **Cost.** An update with a hook reads each gradient's counts. One that keeps a view outside the state searches the heap each time, which `clone` avoids.
 
-**What stays.** A numpy array of a gradient that is kept outside the state.
+**Arrays.** A NumPy array cannot be given other memory, and its views cannot be found. So the first `numpy()` of a gradient in an update moves all gradients out beforehand, with their views, and a write through any of them still counts. That costs such an update one copy of the gradient. The test is `test_a_gradients_array_shares_its_memory_and_outlasts_the_step`.
+To swap the whole storage was simpler, but an array of one bias would have kept a whole gradient alive.
+
+**What stays.** A pointer that an extension or DLPack keeps.

@@ -275,6 +275,26 @@ def test_a_gradient_that_a_hook_keeps_for_a_log_stays_as_it_was(stub, monkeypatc
     assert sum(it.args not in [(0,), (1,)] for it in search.call_args_list) < 10
 
 
+@pytest.mark.parametrize("convert", [torch.Tensor.__array__, lambda it: it.detach().numpy()[:1]])
+def test_a_gradients_array_shares_its_memory_and_outlasts_the_step(stub, convert):
+    def log_and_double(*_) -> None:
+        view = model.bias.grad.view(-1)
+        if run.current_step > 1:
+            logged.append(convert(model.bias.grad))
+            view.mul_(2)
+
+    nn.init.zeros_((model := nn.Linear(1, 1)).bias)
+    optimizer, logged = torch.optim.SGD(model.parameters(), 1), []
+    optimizer.register_step_pre_hook(log_and_double)
+    spareline.host_local("logged")
+    run = spareline.Run(model, optimizer)
+    for _ in run.batches(lambda _: torch.randn(1), steps=20):
+        (model.bias * run.current_step).backward()
+        run.step()
+    assert [it.item() for it in logged] == list(range(4, 42, 2))
+    assert model.bias.item() == -1 - sum(range(4, 42, 2))
+
+
 def test_a_hook_may_keep_the_gradient_that_it_replaces(stub):
     def clip(*_) -> None:
         logged.append(model.bias.grad)
