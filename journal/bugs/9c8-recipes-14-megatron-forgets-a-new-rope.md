@@ -10,4 +10,4 @@ Ids: 9c8-recipes-14. Found by the independent test of the clients and connectors
 
 **Test.** `test_a_derived_modules_tensor_outlasts_a_stop`.
 
-**Cost, and what stays.** Each has a copy of its first value in host memory. A write through `.data` is not seen.
+**Cost.** Each has a copy of its first value in host memory. Autograd's count missed a write through `.data`, so each is also digested before and after an update that runs the script's code.

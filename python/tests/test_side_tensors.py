@@ -10,11 +10,14 @@ from trainer_faults import stopping_after
 # ruff: noqa: F811
 
 
-@pytest.mark.parametrize("is_in_place", [False, True])
-def test_a_parameters_tensor_outlasts_a_stop_and_a_repeat(stub, monkeypatch, is_in_place: bool):
+@pytest.mark.parametrize("how", ["assigned", "in place", "through data"])
+def test_a_parameters_tensor_outlasts_a_stop_and_a_repeat(stub, monkeypatch, how: str):
     def train() -> list[float]:
         def on_step(_) -> None:
-            weight.mask = weight.mask.add_(1) if is_in_place else weight.mask + 1
+            if how == "assigned":
+                weight.mask = weight.mask + 1
+            else:
+                (weight.mask if how == "in place" else weight.mask.data).add_(1)
             print(run.is_main)
 
         weight = (model := climber()).weight
@@ -42,9 +45,13 @@ def train_derived(on_step=lambda _: None, in_pass=lambda *_: None) -> torch.nn.M
     return model
 
 
-def test_a_derived_modules_tensor_outlasts_a_stop(stub, monkeypatch):
+@pytest.mark.parametrize("is_through_data", [False, True])
+def test_a_derived_modules_tensor_outlasts_a_stop(stub, monkeypatch, is_through_data: bool):
     def on_step(model) -> None:
-        model.frequencies = model.frequencies * 2
+        if is_through_data:
+            model.frequencies.data = model.frequencies * 2
+        else:
+            model.frequencies = model.frequencies * 2
 
     with stopping_after(monkeypatch, stub, 3):
         train_derived(on_step)

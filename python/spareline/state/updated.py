@@ -17,7 +17,7 @@ _PREFIX = "spareline.model.updated."
 # For each of them, whether it is on the CPU.
 _NOTE = "the unsaved tensors that updates have changed"
 
-#: What is in each place, and autograd's count of the writes to it.
+#: What is in each place, and a number that a write to it changes.
 Look = dict[str, tuple[object, int]]
 
 
@@ -79,15 +79,20 @@ class Updated:
             self.return_to(before)
 
     def look(self) -> Look:
-        return {name: self._mark(name) for name in self._constants.places}
+        """Autograd counts no write through `.data`, so it reads those that `Constants` does not."""
+        marks = {name: self._mark(name) for name in self._constants.places}
+        unchecked = ((name, marks[name][0]) for name in self._constants.unchecked)
+        queued = {k: digest.Reader().start({k: it}) for k, it in unchecked if can_be_state(it)}
+        return marks | {k: (marks[k][0], marks[k][1] + it.wait()) for k, it in queued.items()}
 
     def return_to(self, before: Look) -> None:
         """Undoes all since a `look`, except for writes into a cache."""
-        for name, (now, _) in self.look().items():
-            if now is not before[name][0]:
-                setattr(*self._constants.places[name], before[name][0])
+        for name, place in self._constants.places.items():
+            if getattr(*place, None) is not before[name][0]:
+                setattr(*place, before[name][0])
         unchecked = self._constants.unchecked.keys() & self._left.keys()
-        written = [it for it in unchecked if not _is_same(self._mark(it), before[it])]
+        now = self.look() if unchecked else {}
+        written = [it for it in unchecked if not _is_same(now[it], before[it])]
         for name in [*self._constants.changed(), *written]:
             self._put(name, self._values.get(name) or self._first(name))
 
