@@ -119,7 +119,7 @@ class _Test:
         errors, sizes = (norms[0] - norms[1]).abs(), norms.amax(0)
         # Noise may leave an expert without a token, so then only the whole gradient counts.
         shares = (errors / (sizes.norm() if self._probes.may_be_noisy else sizes)).nan_to_num(0)
-        share = shares.norm() if self._probes.may_be_noisy else shares.max()
+        share = shares.norm() if self._probes.may_be_noisy else max(shares.tolist(), default=0)
         name = list(self._trained)[int(shares.argmax())] if share > _LOST_MAX else None
         return next(filter(None, self._probes.gather(name)), None)
 

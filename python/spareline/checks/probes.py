@@ -151,7 +151,7 @@ class Probes:
 
     def sample_gradient(self) -> Tensor:
         """Some elements of each parameter's gradient, as it is now."""
-        pieces = []
+        pieces = [torch.zeros(0, device=self._state.device)]
         for parameter in self._trained.values():
             # A partial sum on one rank can have another shape than the rank's shard.
             piece = torch.zeros(SAMPLED_ELEMENTS, device=self._state.device)

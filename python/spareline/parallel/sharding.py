@@ -22,7 +22,7 @@ from spareline.parallel.replica_group import ReplicaGroup
 from spareline.parallel.tokens import token_places
 from spareline.parallel.topology import DataParallel, Topology
 from spareline.state.extras import entry_path
-from spareline.state.state import State
+from spareline.state.state import State, check_trained
 from spareline.torch_compat import (
     FsdpSettings,
     FsdpWeights,
@@ -116,8 +116,10 @@ class Sharding:
             "context_rank": self._context and self._context.rank,
         }
         part |= {"loss": loss, "stats": stats, "evaluates": self.evaluates}
+        part["is_trained"] = not self._state.is_frozen
         saved = [*self._state.buffers.places, *map(entry_path, self._state.extras.read())]
         parts, theirs, all_saved = zip(*self.group.gather([part, ours, saved]), strict=True)
+        check_trained(any(each["is_trained"] for each in parts))
         elsewhere = sorted(set().union(*all_saved).difference(saved))
         found, places = Topology.of_rank(self.group.rank, parts), token_places(parts)
         own = places[self.group.rank]

@@ -183,7 +183,7 @@ class WarmUp:
         state, sharding = trainer.state, trainer.sharding
         self._checks.after_first_pass()
         trainer.updates_with_autograd = torch.is_grad_enabled()
-        if not self._has_gradient():
+        if not (self._has_gradient() or state.is_frozen):
             raise refusal(
                 "no parameter has a gradient",
                 "call loss.backward() before run.step(), and not inside a CUDA graph",
