@@ -321,28 +321,35 @@ def test_a_loop_may_leave_out_the_backward_pass_of_its_first_batch(stub):
     assert model.bias.item() == -2
 
 
-@pytest.mark.parametrize("lengths", [[4, 4, 16, 12] * 3, [16, 4, 24, 12] * 3])
-def test_dynamic_rope_follows_each_batchs_length_also_on_a_new_host(
-    stub, monkeypatch, tmp_path, lengths: list[int]
-):
+@pytest.mark.parametrize("lengths", [[4, 16, 24, 12, 8, 4, 12], [16, 12, 24, 12, 4, 8, 12]])
+def test_dynamic_rope_remembers_the_longest_batch_also_on_a_new_host(stub, lengths: list[int]):
     from transformers import LlamaConfig, LlamaModel
 
-    def trained(steps: int) -> dict[str, torch.Tensor]:
+    def build() -> tuple[nn.Module, torch.optim.Optimizer]:
         torch.manual_seed(0)
         model = LlamaModel(LlamaConfig(**sizes, **layers, rope_parameters=rope))
-        run = spareline.Run(model, torch.optim.SGD(model.parameters(), 0.1))
-        for tokens in run.batches(lambda it: torch.randint(8, (2, lengths[it.batch])), steps=steps):
-            (output := model(tokens)[0]).sin().mean().backward()
-            (new := LlamaModel(model.config)).load_state_dict(model.state_dict())
-            assert output.equal(new(tokens)[0])
-            run.step()
+        return model, torch.optim.SGD(model.parameters(), 0.1)
+
+    def tokens(length: int) -> torch.Tensor:
+        return torch.arange(length)[None] % 7
+
+    def trained(steps: int) -> dict[str, torch.Tensor]:
+        model, optimizer = build()
+        # What the script computes after a step is no part of training.
+        run = spareline.Run(model, optimizer, on_step=lambda _: model(tokens(32)))
+        for batch in run.batches(lambda it: tokens(lengths[it.batch]), steps=steps):
+            model(batch)[0].sin().mean().backward()
+            if run.step():
+                model(tokens(40))
         return model.state_dict()
 
-    sizes = {"vocab_size": 8, "hidden_size": 8, "intermediate_size": 8}
+    sizes = {"vocab_size": 8, "hidden_size": 8, "intermediate_size": 8, "initializer_range": 1.0}
     layers = {"num_hidden_layers": 1, "num_attention_heads": 1, "max_position_embeddings": 8}
     rope = {"rope_type": "dynamic", "factor": 4.0, "rope_theta": 1e4}
-    spareline.host_local("new")
+    plain, optimizer = build()
+    for length in lengths:
+        optimizer.zero_grad()
+        plain(tokens(length))[0].sin().mean().backward()
+        optimizer.step()
     trained(3)
-    resumed = trained(5)
-    use_stub(monkeypatch, tmp_path)
-    torch.testing.assert_close(resumed, trained(5), rtol=0, atol=0)
+    torch.testing.assert_close(trained(len(lengths)), plain.state_dict(), rtol=0, atol=0)

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from typing import NamedTuple
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from spareline import torch_compat
 from spareline.errors import refusal
@@ -14,6 +14,9 @@ from spareline.layout import layout_of, local, local_piece
 from spareline.state.model import Inventory, Place
 from spareline.tensors import as_bytes, have_same_bytes, with_strides
 
+#: Begins the name of an unsaved tensor that has become a buffer, because a pass changes it.
+FOUND = "spareline.buffers."
+_MEMORIES = "spareline.memories."
 _RUNNING_STATISTICS = ("running_mean", "running_var")
 
 
@@ -45,6 +48,8 @@ class Buffers:
         self.assigned: dict[str, Sequence[int]] = {}
         #: Those that the warm-up pass has changed. Each host has seen how the script changes them.
         self.busy: Collection[str] = ()
+        #: See `add_memory`.
+        self.memories: list[str] = []
         self._own: dict[str, _Own] = {}
         self._before_pass: dict[str, _Own] = {}
         for name, place in inventory.buffers.items():
@@ -63,6 +68,16 @@ class Buffers:
         self.committed[name] = value.detach().clone(memory_format=torch.contiguous_format)
         layout_of(first).adopt(first, self.committed[name])
         self._own[name] = _Own(first, local(first))
+
+    def add_memory(self, name: str, zeros: Tensor) -> Place:
+        """Adds a buffer of Spareline's own, of which only what a pass leaves is kept.
+
+        Zeros add nothing to a digest, so they also stand for one that an older checkpoint lacks.
+        """
+        (holder := nn.Module()).register_buffer("memory", zeros)
+        self.add(name := _MEMORIES + name, (holder, "memory"), zeros, zeros)
+        self.memories.append(name)
+        return self.places[name]
 
     def as_committed(self, tensors: Mapping[str, Tensor]) -> dict[str, Tensor]:
         """Those of these tensors that are live buffers, each replaced by its committed value."""
@@ -123,6 +138,8 @@ class Buffers:
 
     def commit_live(self) -> None:
         """Keeps what an optimizer's hook or `on_step` wrote to the live buffers."""
+        for name in self.memories:
+            getattr(*self.places[name]).copy_(self.committed[name])
         if self.committed:
             torch_compat.foreach_copy_(self._committed(), self._live())
             self._note_assignments()
@@ -141,7 +158,9 @@ class Buffers:
         if len({now.device for now in live}) == 1 and torch.cat(live).equal(torch.cat(committed)):
             return []
         pairs = zip(self.committed, live, committed, strict=True)
-        return [name for name, now, value in pairs if not now.equal(value)]
+        return [
+            name for name, now, value in pairs if not (name in self.memories or now.equal(value))
+        ]
 
     @contextmanager
     def preserved(self) -> Iterator[None]:

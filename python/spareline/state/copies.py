@@ -47,7 +47,7 @@ class Copies:
         names = {id(each): name for name, each in state.parameters.items()}
         stepped = [[p for group in it.param_groups for p in group["params"]] for it in optimizers]
         orders = [
-            list(self._sources),
+            [name for name in self._sources if name not in state.buffers.memories],
             list(state.parameters),
             [name for name in state.parameters if name not in state.frozen],
             *([names[id(p)] for p in each] for each in stepped),

@@ -17,7 +17,8 @@ from spareline.checks.warmup import WarmupChecks
 from spareline.data.batch import BatchId
 from spareline.errors import GroupBroken, refusal
 from spareline.gradients.headroom import leave_headroom, used_outside_cache
-from spareline.state.dynamic_rope import forget_lengths
+from spareline.state.buffers import FOUND
+from spareline.state.dynamic_rope import remember_lengths
 from spareline.state.model import Place, facts
 from spareline.state.optimizers import describe_state, state_keys
 from spareline.state.settings import Facts
@@ -245,14 +246,19 @@ class WarmUp:
         trainer = self._trainer
         state, floats = trainer.state, trainer.floats
         for name, found in unsaved.items():
-            state.buffers.add(path := f"spareline.buffers.{name}", *found)
+            state.buffers.add(path := FOUND + name, *found)
             state.buffers.busy = [*state.buffers.busy, path]
+        remember_lengths(state, trainer.hooks, self._is_balanced)
+        has_new_buffers = bool(unsaved or state.buffers.memories)
         state.buffers.reset()
-        forget_lengths(state, trainer.hooks)
         state.constants.check()
         floats.metrics = MetricsFormat.of_group(metrics, state.device)
-        if unsaved or floats.metrics.floats or floats.of_stream:
+        if has_new_buffers or floats.metrics.floats or floats.of_stream:
             trainer.gradients.make_room(floats.stream_offset + floats.of_stream)
         trainer.known.refresh()
-        if unsaved:
+        if has_new_buffers:
             trainer.seed.retake()
+
+    def _is_balanced(self) -> bool:
+        slot = self._trainer.slot
+        return self._knows_of_balance or (slot is not None and slot.is_balanced)
