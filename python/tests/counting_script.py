@@ -57,7 +57,13 @@ def main(out: Path, layout: str) -> None:
         if commit and run.is_main:
             out.write_text(json.dumps([commit.grad_norm, commit.stats, commit.evaluation]))
 
-    run.evaluate(lambda *_: sums(losses_of(DATA)), every=1)
+    def evaluate(*_: int) -> dict[str, float]:
+        numbers = torch.tensor(list((own := sums(losses_of(DATA))).values()))
+        if layout == "halves that reduce":
+            dist.all_reduce(numbers)
+        return dict(zip(own, numbers.tolist(), strict=True))
+
+    run.evaluate(evaluate, every=1)
     run.train(train_step, lambda _: DATA, steps=1)
 
 

@@ -13,12 +13,12 @@ from cluster import Cluster
 from spareline import BadInputError
 from spareline.parallel.process_group import Flow
 from spareline.parallel.tokens import token_places
-from spareline.parallel.topology import Topology, Traffic
+from spareline.parallel.topology import DataRank, Topology, Traffic
 from spareline.training import totals
 from test_parallel import described
 
 
-@pytest.mark.parametrize("layout", ["stages", "halves"])
+@pytest.mark.parametrize("layout", ["stages", "halves", "halves that reduce"])
 def test_ranks_with_one_batch_get_the_numbers_of_one_process(cluster: Cluster, layout: str):
     options, out = "--groups 1 --hosts-per-group 2 --coordinators 1", cluster.out / "numbers.json"
     cluster.launch(options, counting_script.__file__, out, layout)
@@ -37,6 +37,15 @@ def test_equal_weights_are_tied_only_if_their_gradient_is_exchanged(gradient, fl
     ranks = [described((0, 1), a=0), described((0, 1), gradient=gradient, b=0)]
     ranks = [it | {"collectives": [[[0, 1], floats]]} for it in ranks]
     assert Topology.of_rank(1, ranks).replicas == replicas
+
+
+def test_random_weights_are_tied_also_if_their_gradient_travels_with_others():
+    weight = nn.Parameter(torch.randn(4))
+    weight.grad = torch.ones(4)
+    ranks = [Topology.describe({name: weight}, DataRank(0, 1), 0) for name in "ab"]
+    assert Topology.of_rank(1, ranks).replicas == []
+    ranks = [it | {"collectives": [[[0, 1], 256]]} for it in ranks]
+    assert Topology.of_rank(1, ranks).replicas == ["b"]
 
 
 def rank(loss: float | None, name: str = "a", **others: object) -> dict:

@@ -3,9 +3,10 @@
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import asdict, replace
 from typing import Any
+from unittest.mock import patch
 
 import torch
 from torch import nn
@@ -98,6 +99,18 @@ class Sharding:
     def token_place(self) -> list[int]:
         """The same on the ranks that compute on the same tokens."""
         return [self.data.rank, topology.fsdp_rank(self._model).rank, self.topology.context_rank]
+
+    @contextmanager
+    def noting_reducers(self) -> Iterator[list[Any]]:
+        """The list gets what `after_reductions` needs, unless the script has named its ranks."""
+        reducers, traffic = list[Any](), topology.Traffic(self._model)
+        router, is_inferred = (
+            self.group.router,
+            self._context is None and self.topology.context_rank,
+        )
+        with patch.object(router, "observer", traffic.observe) if is_inferred else nullcontext():
+            yield reducers
+        reducers += traffic.describe()["reducers"]
 
     def compare_ranks(
         self, ours: Any, loss: float | None, stats: list[str]

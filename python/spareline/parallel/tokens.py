@@ -7,7 +7,7 @@ also do if they hold the same part of the model and get different losses from it
 import json
 import math
 from collections.abc import Sequence
-from itertools import combinations
+from itertools import chain, combinations
 from typing import Any
 
 from spareline.heuristics import Check
@@ -40,6 +40,20 @@ def token_places(ranks: Sequence[Any]) -> list[list[int]]:
         if losses and not math.isclose(min(losses.values()), max(losses.values()), rel_tol=_NOISE):
             _refuse_if_counted(list(losses), ranks, "have different losses")
     return places
+
+
+def after_reductions(places: Sequence[list[int]], reducers: Sequence[Any]) -> list[list[int]]:
+    """Ranks that were only found to split the tokens count once if they have added up numbers.
+
+    `reducers` has, for each rank, the sets of ranks among which it has done so.
+    """
+    joined = {
+        (*place[:-1],)
+        for place, sets in zip(places, reducers, strict=True)
+        for other in chain(*sets)
+        if places[other][:-1] == place[:-1] and places[other] != place
+    }
+    return [[*it[:-1], 0] if (*it[:-1],) in joined else it for it in places]
 
 
 def _sets(keys: Sequence[Any]) -> list[list[int]]:

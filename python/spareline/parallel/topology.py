@@ -18,11 +18,11 @@ from torch.utils.data import DistributedSampler
 
 from spareline import torch_compat
 from spareline.errors import refusal
-from spareline.heuristics import Check
+from spareline.heuristics import Check, unless_unreadable
 from spareline.layout import Part, Region, layout_of, local, region_of, whole_shape
 from spareline.parallel.process_group import STATISTICS_MAX, Call, Flow, ProxyGroup
 from spareline.state import digest
-from spareline.tensors import storage_of
+from spareline.tensors import spread, storage_of
 from spareline.torch_compat import FsdpGroup, fsdp_groups, fsdp_modules, fsdp_phases
 
 #: The data-parallel dimensions of the script's mesh, their process group, or `(rank, size)`.
@@ -36,6 +36,7 @@ _ROUNDING = 0.01
 #: A gradient below this share of the rank's whole may be nothing but rounding, as a key's bias is.
 _NEGLIGIBLE = 1e-3
 _SKETCH_SUMS = 13
+_SAMPLED_VALUES = 16
 _PARTS_SHOWN = 8
 _FSDP = f"{torch.__path__[0]}/distributed/fsdp/"
 _NAME_THE_LAYERS = "if the ranks hold different layers, give each layer its name in the whole model"
@@ -221,6 +222,7 @@ class Topology:
         return {
             "parameters": held,
             "declared": [name for name, p in parameters.items() if isinstance(layout_of(p), Part)],
+            "random": [name for name in with_gradient if _looks_random(parameters[name])],
             "gradients": {name: digest.of_tensors({"": g}) for name, g in with_gradient.items()},
             "sketches": {name: _sketch(gradient) for name, gradient in with_gradient.items()},
             "data": data,
@@ -291,7 +293,8 @@ def _tied_to_lower_ranks(rank: int, ranks: Sequence[Any]) -> set[str]:
     """The parameters that a lower stage has under another name, as an embedding is also the head.
 
     Equal values and gradients are not enough, since the biases of blocks that begin as the identity
-    have both. The two ranks must also have exchanged a tensor of exactly that size.
+    have both. The two ranks must also have exchanged a tensor of exactly that size. If the values
+    are random, as those biases are not, it may be a larger one.
     """
 
     def contents(of: Any, without: Any) -> dict[str, str]:
@@ -314,9 +317,17 @@ def _tied_to_lower_ranks(rank: int, ranks: Sequence[Any]) -> set[str]:
         }
         are_joined = sum(map(_count, alike.values())) in sizes
         for name, held in alike.items():
-            if are_joined or _count(held) in sizes or Region(*held[1]).shape in sent:
+            is_within = name in ours["random"] and _count(held) <= max(sizes, default=0)
+            if are_joined or is_within or _count(held) in sizes or Region(*held[1]).shape in sent:
                 tied.add(name)
     return tied
+
+
+def _looks_random(parameter: nn.Parameter) -> bool:
+    """Constants and identity matrices have at most two values."""
+    with unless_unreadable:
+        return len(set(spread(local(parameter).detach(), _SAMPLED_VALUES).tolist())) > 2
+    return False
 
 
 def _check_averaged(name: str, ours: Any, ranks: Sequence[Any]) -> None:

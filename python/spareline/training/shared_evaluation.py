@@ -12,7 +12,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import replace
 from functools import cache, partial
 from itertools import chain
@@ -25,6 +25,7 @@ from spareline._native import Task
 from spareline.connection import await_sum
 from spareline.data.batch import derive_seed, seed_everything
 from spareline.errors import GroupBroken, refusal
+from spareline.parallel.tokens import after_reductions
 from spareline.parallel.uneven import gathering_for_others
 from spareline.training import totals
 from spareline.training.crashes import Crashes
@@ -254,14 +255,16 @@ class SharedEvaluation:
         words = place.run_seed, self._position.step, index, place.rng_stream, "evaluation"
         seed_everything(derive_seed(*words))
         trainer.modes.eval()
-        with trainer.state.buffers.preserved():
+        sharding = trainer.sharding
+        noting = nullcontext([]) if sharding is None else sharding.noting_reducers()
+        with trainer.state.buffers.preserved(), noting as reducers:
             own = totals.figures_of(function(index, parts * place.ranks))
-        tokens = [] if trainer.sharding is None else trainer.sharding.token_place()
+        tokens = [] if sharding is None else sharding.token_place()
         by_tokens: dict[str, list[Figures]] = {}
         with _waiting_for_ranks():
-            results = self._gather([str(tokens), own])
-        for theirs, figures in results:
-            by_tokens.setdefault(theirs, []).append(figures)
+            places, reduced, results = zip(*self._gather([tokens, reducers, own]), strict=True)
+        for theirs, figures in zip(after_reductions(places, reduced), results, strict=True):
+            by_tokens.setdefault(str(theirs), []).append(figures)
         return list(by_tokens.values())
 
     @contextmanager
