@@ -1,6 +1,6 @@
 # An accumulated loss is refused
 
-Ids: logged-d1, and newhosts-e2, which is open for a loss that reaches training.
+Ids: logged-d1, newhosts-e2 and 9c8-K75.
 
 **How it showed.** A `for` loop split its batch, called `loss.backward()` on each piece and then `run.step(loss)`, as the documents suggest. It was refused, because "the loop has changed the variable `loss`".
 
@@ -24,5 +24,7 @@ The same test has the four loops. The controls are `test_what_an_empty_inner_loo
 A fourth reader ran 24 loops in which the stale value reached training by another way, such as an alias of the batch or of a gradient, `out=`, a container, a lambda, a hook, a seed or a branch. All were refused.
 
 The rule now also holds for an `assert`, a `raise` and an `if` whose branches do nothing to training. The loop `after_testing_it` fails without that, and `asked_for_a_weight` and `asked_for_a_pass` are its controls.
-An `if` that changes the gradient is still refused. The source cannot show that the inner loop always has an item, and without one a new host would decide otherwise. `loss = None` before the inner loop avoids the refusal.
-`test_the_loss_of_an_inner_loop_may_decide_about_the_gradient` is expected to fail.
+
+**A loss that reaches training**, as through an `if` that drops the gradient, was still refused (9c8-K75). The source cannot show that the inner loop always has an item, but each pass can.
+If nothing else in the pass assigns the variable, and it holds a tensor or a float, then it must hold another object at `run.step` than when the pass began. Otherwise the run halts before that step commits.
+The test is `test_the_loss_of_an_inner_loop_may_decide_about_the_gradient`. An integer may be the same object by chance, so it is still refused, and so is a variable that the pass assigns again.

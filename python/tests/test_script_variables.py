@@ -387,6 +387,21 @@ def test_a_divisor_that_an_empty_inner_loop_leaves_as_it_was_is_refused():
             run.step(divide_by=tokens)
 
 
+@pytest.mark.parametrize("empty_in", [None, 10])
+def test_the_loss_of_an_inner_loop_may_decide_about_the_gradient(empty_in: int | None):
+    model, run = build()
+    with pytest.raises(BadInputError, match="the variable `loss`") if empty_in else nullcontext():
+        for batch in run.batches(ones, steps=20):
+            model(batch).sum().backward()
+            for piece in batch[: run.current_step != empty_in]:
+                loss = model(piece).square().sum()
+                loss.backward()
+            if loss > 1e9:
+                model.zero_grad()
+            run.step(loss)
+    assert run.current_step == (empty_in or 20)
+
+
 def renamed_into_the_gradient(model: torch.nn.Module, run: spareline.Run, size: float) -> None:
     for batch in run.batches(ones, steps=20):
         for piece in batch[: run.current_step == 10]:

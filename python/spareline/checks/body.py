@@ -149,6 +149,8 @@ class LoopChecks:
             self.switches.begin(step, will_switch_again=repeats)
             if self._variables is not None and self._variables.switches_behind_a_flag():
                 self._hooks.enter_context(self.switches.following_calls())
+        if self._variables is not None:
+            self._variables.begin_pass()
         self._in_body.begin()
         self._hooks.enter_context(self._probes.body(step))
         if step is None:
@@ -266,7 +268,7 @@ class LoopChecks:
     def _refuse_changes(self, *, by_pass: bool) -> None:
         if (variables := self._variables) is not None:
             with self._watching():
-                counted = variables.counted() if by_pass else []
+                counted = variables.counted() + variables.left_by_an_empty_loop() if by_pass else []
                 _refuse_values([*counted, *variables.changed(self._step_of_pass, by_pass=by_pass)])
 
     def _look_after_warmup(self) -> None:

@@ -30,6 +30,8 @@ _PURE = re.compile(
 )
 #: It marks a symbol that has been assigned, unless an inner loop had no item.
 _UNLESS_EMPTY = "<unless empty> "
+#: It marks a variable that nothing in the pass assigns but an inner loop, which is over.
+_BY_ONE_LOOP = "<by one loop> "
 
 
 @dataclass
@@ -50,6 +52,8 @@ class Order:
         self._flows, self._scopes = flows, (scopes := flows.scopes)
         #: The symbols that a pass or an update may read before it has assigned them.
         self.carried: set[str] = set()
+        #: Those that it reads so only if the one inner loop that assigns them has not done that.
+        self.of_inner_loops: set[str] = set()
         #: Those that only the passes from some step on assign, or only with some option.
         self.latched: set[str] = set()
         #: Those of them that depend on the step.
@@ -171,6 +175,7 @@ class Order:
                     self._branch(frame, body, inside, is_steady=is_fixed)
                     self._loose |= set() if is_fixed else inside - assigned
                     assigned |= inside if is_fixed else _marks(inside)
+                    assigned |= self._only_assigned_in(node)
                 case _:
                     for each in head_of(node):
                         self._visit(frame, each, assigned)
@@ -180,10 +185,23 @@ class Order:
                         self._branch(frame, block, inside, is_steady=is_steady)
                         self._loose |= inside - assigned
                         assigned |= _marks(inside) if isinstance(node, ast.While) else set()
+                    assigned |= self._only_assigned_in(node)
                     if isinstance(node, ast.FunctionDef):
                         self._store(frame, ast.Name(node.name), assigned)
                     if isinstance(node, ast.Return) and not frame.is_steady:
                         frame.exits.append(set(assigned))
+
+    def _only_assigned_in(self, node: ast.stmt) -> set[str]:
+        """The marks that follow an inner loop which a pass runs at most once."""
+        loop = self._scopes.loop
+        if loop is None or node not in _outermost_loops(loop.body):
+            return set()
+        inside, own, others = set(ast.walk(node)), set[str](), set[str]()
+        for scope in self._flows.reached:
+            for each in filter(scope.is_in_pass, scope.nodes()):
+                if isinstance(each, ast.Name) and _is_store(each):
+                    (own if each in inside else others).update(scope.symbols(each))
+        return {_BY_ONE_LOOP + it for it in (own - others) | contents(own - others)}
 
     def _branch(
         self, frame: _Frame, block: Sequence[ast.stmt], assigned: set[str], *, is_steady: bool
@@ -319,6 +337,10 @@ class Order:
 
     def _read(self, symbols: set[str], assigned: set[str]) -> None:
         unassigned = symbols - assigned
+        self.of_inner_loops |= (
+            marked := {it for it in unassigned if _BY_ONE_LOOP + it in assigned}
+        )
+        unassigned -= marked
         if not self._has_entered:
             # A library may have called the model already, as a pipeline's schedule does.
             self._early |= unassigned & self._by_model
@@ -420,6 +442,15 @@ def _rescales(scope: Scope, node: ast.stmt, name: ast.Name, assigned: set[str]) 
     (symbol,) = scope.symbols(name)
     is_from_itself = isinstance(node, ast.AugAssign) or symbol in scope.reads(node)
     return is_from_itself and symbol not in assigned and _UNLESS_EMPTY + symbol in assigned
+
+
+def _outermost_loops(block: Sequence[ast.stmt]) -> Iterator[ast.stmt]:
+    for node in block:
+        if isinstance(node, ast.For | ast.While):
+            yield node
+        elif isinstance(node, ast.With | ast.If | ast.Try):
+            for each in blocks_of(node):
+                yield from _outermost_loops(each)
 
 
 def _marks(assigned: set[str]) -> set[str]:

@@ -92,6 +92,8 @@ class UnsavedVariables:
         self._first: dict[Variable, object] = {}
         #: A pass assigns these before it reads them, but only from some step on.
         self._latched: set[Variable] = set()
+        #: Each pass must assign these a new object, and they had these when it began.
+        self._renewed: dict[Variable, object] = {}
         #: The latest step in which this host has made a change that an earlier step must not see.
         self.changed_in = 0
         self._named_changed_in: int | None = None
@@ -186,6 +188,13 @@ class UnsavedVariables:
         found = (name for name, (get, first) in counts.items() if is_same(get(), first + 1))
         names = sorted(set(found) - heuristics.host_locals)
         return [*(Finding("variable", name) for name in names), *self._from_a_batch]
+
+    def begin_pass(self) -> None:
+        self._renewed = {it: it.read() for it in self._renewed}
+
+    def left_by_an_empty_loop(self) -> list[Finding]:
+        """Call it at the end of a pass."""
+        return self._names(it for it, before in self._renewed.items() if it.read() is before)
 
     def changed(self, step: int | None, *, by_pass: bool) -> list[Finding]:
         """Call it before each pass and at its end. `by_pass` tells which of the two it is."""
@@ -282,6 +291,12 @@ class UnsavedVariables:
             return
         is_assigned = not is_for_library or symbols & order.before_model
         carried = symbols & order.carried
+        if not carried and (carried := symbols & order.of_inner_loops):
+            if variable.tensor() is not None:
+                return
+            if issubclass(type(first), Tensor | float):  # Their identity shows an assignment.
+                self._renewed[variable] = first
+                return
         if symbols & order.before_model:
             carried = {it for it in carried if not it.startswith(ANY_ATTRIBUTE)}
         if is_assigned and not carried:
