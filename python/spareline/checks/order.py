@@ -337,9 +337,8 @@ class Order:
 
     def _read(self, symbols: set[str], assigned: set[str]) -> None:
         unassigned = symbols - assigned
-        self.of_inner_loops |= (
-            marked := {it for it in unassigned if _BY_ONE_LOOP + it in assigned}
-        )
+        marked = {it for it in unassigned if _BY_ONE_LOOP + it in assigned}
+        self.of_inner_loops |= marked
         unassigned -= marked
         if not self._has_entered:
             # A library may have called the model already, as a pipeline's schedule does.

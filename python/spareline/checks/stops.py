@@ -45,7 +45,8 @@ def kept_for_a_stop(scopes: Scopes, saved: SavedValues) -> Iterator[Variable]:
     changed = set[str]().union(*stored.values())
     if scopes.loop is not None:
         scopes.loop.left_out.update(_read_at_once(scopes.loop, flows, changed))
-    carried = used & Order(flows).carried
+    order = Order(flows)
+    carried = used & (order.carried | order.of_inner_loops)
     for each in (it for it in search.variables if it.symbols & carried):
         owner, routes = search.found.get(each.owner or 0), search.routes(each.owner)
         # What an update does to the model is saved.
