@@ -10,6 +10,6 @@ Ids: 9c8-step-18. Found by the independent test of the loop.
 
 **Tests.** `Enums` in `test_plain_pytorch.py`.
 
-**Cost.** One more walk over the plain values for each snapshot. A checkpoint of an earlier version has no such note, and still gives the plain value.
+**Cost.** One more walk over the plain values for each snapshot. A checkpoint of an earlier version has no such note, so each of its values takes the class that the script has in that place. One in a place that only training creates stays plain.
 
 **Not taken.** A new kind of node in `tree.encode` would have changed the digests and the settings of stopped runs.

@@ -1,5 +1,6 @@
 """Every process finds the same modules, tensors and optimizers in a script, or is refused."""
 
+import enum
 import gc
 from unittest.mock import Mock
 
@@ -193,6 +194,18 @@ def test_a_rewind_undoes_what_updates_have_done_to_unsaved_tensors():
     assert (model.mask.tolist(), model.table.tolist(), model.cache) == ([1, 1], [1], None)
     state.install(later)
     assert [it.tolist() for it in model.buffers()] == [[0, 1], [1, 1, 1], [1]]
+
+
+def test_a_checkpoint_that_notes_no_classes_gives_an_enum_where_the_script_has_one(monkeypatch):
+    kind = enum.StrEnum("kind", "stable decay")
+    progress = {"phase": kind.decay, "name": "decay"}
+    state = State(nn.Linear(1, 1), [], {"progress": progress})
+    with monkeypatch.context() as earlier:
+        earlier.setattr("spareline.state.shard._ENUMS", "unknown")
+        saved = state.snapshot(0, 1).bytes
+    progress["phase"] = kind.stable
+    state.install(saved)
+    assert progress["phase"] is kind.decay and type(progress["name"]) is str
 
 
 def test_a_run_from_the_store_has_the_table_that_an_update_has_built(stub, monkeypatch):

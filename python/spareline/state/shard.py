@@ -202,6 +202,8 @@ class Shard:
         if _VALUES_TENSOR in metadata:
             self.values = json.loads(self.pieces.pop(metadata[_VALUES_TENSOR]).data.tobytes())
         self.values = enums.restore(self.values, self.notes.get(_ENUMS, ()))
+        #: False in a file of an earlier version, whose enums are plain values.
+        self.has_classes = _ENUMS in self.notes
         nothing = np.empty(0, np.uint8)
         #: Empty unless the file is an `outline`.
         self.awaited = [
