@@ -8,8 +8,13 @@ Id: 9c8-user-14. The independent test of ported scripts showed it.
 
 **Fix.** The recipe uses the new `run.batch_group`. The recipes for DETR and for a GAN's pairs of turns now state their conditions.
 
-**Test.** `test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill` in `test_recipes.py`.
+A script that follows the old recipe still mixed its rows in silence. In a resized run, `run.step` now moves its row to `batch_group`. It does so only if the source shows that this very statistic is filled by `batch_id.group`,
+only that row is filled, and the tensor has more rows than the first layout has groups. If only some of that is known, a run that has grown halts before that step commits, and names the remedy.
 
-**Cost.** None. A script that follows the old recipe must be changed, and so must the case that showed the bug.
+**Tests.** `test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill` and `test_a_row_by_the_batchs_id_is_its_own_after_a_resize` in `test_recipes.py`.
 
-**Rejected.** Another `batch_id.group` would give other samples to a body that chooses them.
+**Cost.** In a resized run, such a script waits for its statistics once more in each pass. One that wants the sum for each shard skips the check `shared-rows`.
+
+**Rejected.** Another `batch_id.group` would give other samples to a body that chooses them. To move every lone row would spoil a count of tokens for each shard, or for each dataset.
+
+**What stays.** Without a resize, batches that are made up share such a row. A row that is filled by `index_copy_`, or whose number is computed, is not noticed.

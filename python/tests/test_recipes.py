@@ -1,5 +1,6 @@
 """Ported scripts get plain PyTorch's result, also if their process is replaced on the way."""
 
+import ast
 import copy
 import json
 import os
@@ -13,6 +14,7 @@ from torch.nn.utils import clip_grad_norm_
 
 import spareline
 from cluster import Cluster
+from spareline.checks.rows import Rows
 from trainer_faults import stopping_after, use_stub
 
 STEPS = 6
@@ -204,11 +206,12 @@ run.train(train_step, lambda _: torch.randn(2), steps=1_000_000)
 """
 
 
-def test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill(cluster: Cluster):
+@pytest.mark.parametrize("row", ["batch_group", "batch_id.group"])
+def test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill(cluster: Cluster, row: str):
     def steps() -> list:
         return [json.loads(it) for it in noted.read_text().split("\n")[:-1]]
 
-    (script := cluster.out / "train.py").write_text(QUEUE)
+    (script := cluster.out / "train.py").write_text(QUEUE.replace("batch_group", row))
     options = "--groups 2 --min-groups 1 --spares 1 --coordinators 1 --set global_batch=constant"
     cluster.launch(options, script, noted := cluster.out / "steps")
     cluster.train(groups=2)
@@ -218,6 +221,27 @@ def test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill(cluster: Clu
     cluster.train(groups=3)
     assert {groups for _, groups, _ in steps()} == {2, 3}
     assert all(rows == [1] * groups + [0] * (4 - groups) for _, groups, rows in steps())
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "(rows := zeros(4))[run.batch_id.group] = 1; run.step(stats={'keys': rows})",
+        "row = run.batch_id.group; rows[row, :] += 1; run.step(stats=dict(keys=rows))",
+    ],
+)
+def test_a_row_by_the_batchs_id_is_its_own_after_a_resize(source: str):
+    def apart(resized_groups: int | None, **stats: list[int]) -> dict[str, list[int]]:
+        batch_id = spareline.BatchId(1, 7, 0, 2, 1, 0, resized_groups=resized_groups)
+        tensors = {name: torch.tensor(it) for name, it in stats.items()}
+        moved = Rows(ast.walk(ast.parse(source))).apart(tensors, batch_id, own_row=2)
+        return {name: it.tolist() for name, it in moved.items()}
+
+    assert apart(None, keys=[0, 5, 0]) == {"keys": [0, 5, 0]}
+    assert apart(3, keys=[0, 5, 0], loads=[1, 1, 0]) == {"keys": [0, 0, 5], "loads": [1, 1, 0]}
+    for unclear in {"keys": [0, 5]}, {"other": [0, 5, 0]}:
+        with pytest.raises(spareline.BadInputError, match=r"use run\.batch_group"):
+            apart(3, **unclear)
 
 
 QUEUE_WITH_EPOCHS = """

@@ -20,10 +20,12 @@ from spareline.checks.first_batch import FirstPass
 from spareline.checks.kept_zeros import KeptZeros
 from spareline.checks.late_switches import LateSwitches
 from spareline.checks.probes import Probes
+from spareline.checks.rows import Stats
 from spareline.checks.saved_values import within
 from spareline.checks.stray_writes import restart_if_flipped
 from spareline.checks.unsaved_tensors import SAVE_IT, UnsavedTensors, find_instances
 from spareline.checks.unsaved_variables import Finding, Script, UnsavedVariables
+from spareline.data.batch import BatchId
 from spareline.errors import RestartRequired, refusal
 from spareline.gradients.averaging import Gradients
 from spareline.heuristics import Check, host_locals, unless_unreadable
@@ -173,6 +175,12 @@ class LoopChecks:
                     "build the Run while it is trainable, freeze it before the loop, and unfreeze "
                     "it in Run(on_step=...)",
                 )
+
+    def with_own_rows(self, stats: Stats, batch_id: BatchId, batch_group: int) -> Stats:
+        if self._variables is None:
+            return stats
+        with self.halting():
+            return self._variables.rows.apart(stats, batch_id, batch_group)
 
     def end_warmup(self) -> None:
         """Looks for objects that the warm-up pass used, and that `Run` knows nothing of."""

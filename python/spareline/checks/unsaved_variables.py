@@ -24,6 +24,7 @@ from spareline.checks.first_batch import FirstPass
 from spareline.checks.flows import Flows, results_of
 from spareline.checks.kept_zeros import in_branches_with_backward
 from spareline.checks.order import Order, assigned_in_time
+from spareline.checks.rows import Rows
 from spareline.checks.saved_values import SavedValues, names_in_methods, within
 from spareline.checks.scopes import Scopes
 from spareline.checks.stops import kept_for_a_stop
@@ -77,6 +78,7 @@ class UnsavedVariables:
         self._script, self._state, self._entries, self._ignored = script, state, entries, ignored
         self._scopes = script.read()
         self._search = search = self._scopes.search
+        self.rows = Rows(it for each in self._scopes.all for it in each.nodes())
         self.is_complete = search.is_complete
         #: The attributes that a library's code may read in a pass or an update.
         self._of_libraries = _read_by_libraries(search, entries)

@@ -18,6 +18,7 @@ import logging
 import time
 from collections.abc import Callable, Generator
 from contextlib import ExitStack, nullcontext, suppress
+from dataclasses import replace
 from enum import Enum, auto
 from functools import partial
 from typing import Any
@@ -267,6 +268,7 @@ class Loop:
         self._raise_for_on_step()
         trainer, position = self.trainer, self.position
         # Only the body holds on to the batch from here on.
+        seen_id = position.computed_pass().batch_id
         batch_id, position.open_pass = position.computed_pass().in_log, None
         if self.link.whereabouts is not None:
             self.link.whereabouts.note_step()
@@ -283,6 +285,8 @@ class Loop:
             match self._stage:
                 case Stage.COMPUTE:
                     assert batch_id is not None
+                    stats = self.checks.with_own_rows(metrics.stats, seen_id, position.batch_group)
+                    metrics = replace(metrics, stats=stats)
                     self._extra.note_sound(position.log_step, batch_id)
                     has_committed = self._hand_in(metrics) and self._await_commit()
                 case Stage.DELIVER_COMMIT:
