@@ -10,4 +10,6 @@ Ids: 9c8-public-11. Found by the independent test of other projects' bug reports
 
 **Tests.** `test_an_export_follows_the_state_dict`.
 
-**Cost.** They are still in no checkpoint, and hosts do not compare them.
+**Hosts that build other ones** trained different models in silence. Their digest is now compared like that of any unsaved tensor (`test_hosts_compare_packed_weights`), at the cost of one read at the start.
+
+**What stays.** They are still in no checkpoint. A run that an earlier version began has no such digest until it has had `--new-settings`.

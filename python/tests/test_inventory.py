@@ -196,6 +196,16 @@ def test_a_rewind_undoes_what_updates_have_done_to_unsaved_tensors():
     assert [it.tolist() for it in model.buffers()] == [[0, 1], [1, 1, 1], [1]]
 
 
+@pytest.mark.filterwarnings("ignore:.*(deprecated|quantiz)")
+def test_hosts_compare_packed_weights():
+    def described(seed: int) -> object:
+        torch.manual_seed(seed)
+        base = torch.ao.quantization.quantize_dynamic(nn.Sequential(nn.Linear(4, 4)))
+        return State(base.append(nn.LayerNorm(4)), [], {}).describe_inventory(None)
+
+    assert described(0) == described(0) != described(1)
+
+
 def test_a_checkpoint_that_notes_no_classes_gives_an_enum_where_the_script_has_one(monkeypatch):
     kind = enum.StrEnum("kind", "stable decay")
     progress = {"phase": kind.decay, "name": "decay"}

@@ -8,6 +8,7 @@ from torch import Tensor, nn
 
 from spareline.heuristics import unless_unreadable
 from spareline.layout import local
+from spareline.state import digest
 from spareline.state.model import Inventory, plain_name
 
 _log = logging.getLogger(__name__)
@@ -25,6 +26,8 @@ class ExportNames:
         self._lacking: list[str] = []
         #: Those that it has only as another tensor. Equal values prove nothing: both may be zeros.
         self._converted: list[str] = []
+        #: The digest of the packed weights among the lacking ones, which each host builds itself.
+        self.packed_digest = 0
         for key, value in entries.items():
             name = next((known[it] for it in _identities(value) if it in known), None)
             if key in ours and (name is None or {*_identities(value)} & {*_identities(ours[key])}):
@@ -35,6 +38,7 @@ class ExportNames:
                 names.setdefault(name, []).append(key)
             elif not key.endswith("_extra_state"):
                 self._lacking.append(key)
+                self.packed_digest = (self.packed_digest + _of_packed(key, value)) % digest.MODULUS
         # A tensor that the `state_dict` leaves out keeps its name, so no other may take that.
         kept = ours.keys() - names.keys()
         self._names = {k: its for k, its in names.items() if its != [k] and kept.isdisjoint(its)}
@@ -55,6 +59,15 @@ def _state_dict(model: nn.Module) -> Mapping[str, Any]:
     except Exception as error:  # It is the script's code, which training does not need.
         _log.warning("exports name tensors by their modules, since state_dict raised %r", error)
         return {}
+
+
+def _of_packed(key: str, value: object) -> int:
+    """A quantized layer has its weight alone, or in a tuple with its bias."""
+    held = [it for it in (value if type(value) is tuple else [value]) if isinstance(it, Tensor)]
+    with unless_unreadable:
+        if any(it.is_quantized for it in held):
+            return digest.of_tensors({f"{key}.{k}": it.dequantize() for k, it in enumerate(held)})
+    return 0
 
 
 def _identities(value: object) -> list[Hashable]:
