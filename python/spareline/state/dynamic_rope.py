@@ -7,6 +7,7 @@ a call.
 
 from collections.abc import Callable
 from contextlib import ExitStack
+from typing import Any
 
 import torch
 from torch import Tensor, nn
@@ -56,7 +57,7 @@ class _Rope:
         self._before: dict[str, object] = {}
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
-    def lend(self, module: nn.Module, _: object) -> None:
+    def lend(self, module: Any, _: object) -> None:
         self._before, memory = self._held_by(module), getattr(*self._memory)
         own: Tensor = getattr(module, self._key)
         if length := int(memory[0]):
@@ -67,7 +68,7 @@ class _Rope:
         setattr(module, self._length_key, length or module.original_max_seq_len)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
-    def take_back(self, module: nn.Module, *_: object) -> None:
+    def take_back(self, module: Any, *_: object) -> None:
         if not (before := self._before):  # Another hook has raised first.
             return
         memory, length = getattr(*self._memory).data.zero_(), int(getattr(module, self._length_key))

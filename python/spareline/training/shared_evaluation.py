@@ -256,6 +256,7 @@ class SharedEvaluation:
         seed_everything(derive_seed(*words))
         trainer.modes.eval()
         sharding = trainer.sharding
+        noting: AbstractContextManager[list[Any]]
         noting = nullcontext([]) if sharding is None else sharding.noting_reducers()
         with trainer.state.buffers.preserved(), noting as reducers:
             own = totals.figures_of(function(index, parts * place.ranks))
