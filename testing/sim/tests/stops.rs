@@ -608,6 +608,22 @@ fn a_preemption_does_not_wait_for_hosts_that_nobody_starts() {
     }
 }
 
+#[test]
+fn a_new_leader_knows_whether_the_stop_is_hurried() {
+    for command in [Command::StopNow, Command::Preempt, Command::Stop] {
+        let mut world = at_step_3(Shape::plain(2, 1));
+        world.command(Command::Hold { after: None });
+        assert_eq!(world.run_for(secs(5)), Ok(()));
+        world.host_nodes().for_each(|node| lose_power(&mut world, node, staging::FOR_GOOD));
+        world.command(command.clone());
+        let is_logged = |it: &World| it.run_state().unwrap().hold().unwrap().then_stop;
+        assert_eq!(world.run_until(secs(1), is_logged), Ok(true));
+        let leader = world.leader().unwrap();
+        lose_power(&mut world, leader, staging::FOR_GOOD);
+        assert_eq!(world.run_until(secs(30), has_ended), Ok(command != Command::Stop));
+    }
+}
+
 /// The pause stands for a host that takes longer than a heartbeat timeout to find the new leader.
 #[test]
 fn a_new_leader_waits_for_the_host_that_could_take_a_second_copy() {

@@ -160,18 +160,9 @@ impl Leader {
             Command::HoldLater(after) => {
                 run_state.check_later_hold(after).map(|()| run_state.hold_entry(Some(after), false))
             }
-            Command::Stop => {
-                self.recovery.note_stop(false);
-                Ok(run_state.hold_entry(None, true))
-            }
-            Command::StopNow => {
-                self.recovery.note_stop(true);
-                Ok(run_state.hold_entry(Some(run_state.committed()), true))
-            }
-            Command::Preempt => {
-                self.recovery.note_stop(true);
-                Ok(run_state.preempt_entry())
-            }
+            Command::Stop => Ok(run_state.hold_entry(None, true)),
+            Command::StopNow => Ok(run_state.hold_entry(Some(run_state.committed()), true)),
+            Command::Preempt => Ok(run_state.preempt_entry()),
             Command::ScriptFailed(error) => {
                 self.verification.note_error(run_state, &error);
                 match self.job.on_script_error(cx.view(), error) {

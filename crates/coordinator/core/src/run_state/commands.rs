@@ -44,6 +44,14 @@ impl RunState {
         since.filter(|it| it.command == issued.command).last().map(|it| it.log_id)
     }
 
+    /// Whether the latest stop that was ordered waits only for the hosts that launchers tell of.
+    pub(crate) fn is_stop_hurried(&self) -> bool {
+        let mut obeyed = self.commands.latest.iter().filter(|it| it.answer.is_ok());
+        obeyed
+            .rfind(|it| matches!(it.command, Command::Stop | Command::StopNow | Command::Preempt))
+            .is_some_and(|it| it.command != Command::Stop)
+    }
+
     pub(super) fn apply_command(
         &mut self,
         issued: IssuedCommand,

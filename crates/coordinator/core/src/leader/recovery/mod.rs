@@ -164,10 +164,6 @@ impl Recovery {
         self.starting_hosts.note(now, run_state);
     }
 
-    pub fn note_stop(&mut self, is_hurried: bool) {
-        self.starting_hosts.is_hurried = is_hurried;
-    }
-
     /// No stop has been asked for, so the next gets a wait of its own for starting hosts.
     pub fn note_no_stop(&mut self) {
         self.starting_hosts.reset_wait();

@@ -13,15 +13,13 @@ use crate::{
 pub(super) struct StartingHosts {
     expected_until: Now,
     awaited_since: Option<Now>,
-    /// Whether the latest stop waits only for the hosts that launchers tell of.
-    pub is_hurried: bool,
 }
 
 impl StartingHosts {
     /// The launchers have yet to speak to a new leader.
     pub fn new(now: Now, run_state: &RunState) -> Self {
         let expected_until = now + Timeouts::launcher_poll(run_state.spec().slot_count()) * 2;
-        Self { expected_until, awaited_since: None, is_hurried: false }
+        Self { expected_until, awaited_since: None }
     }
 
     /// A launcher on a busy machine may miss some polls.
@@ -44,10 +42,10 @@ impl StartingHosts {
         // A checkpoint needs two hosts, or one and the store.
         let lacks_second = run_state.assignments().hosts().len() < 2
             && (is_announced || tier == Tier::Disks && run_state.spec().slot_count() > 1);
-        (is_announced || !self.is_hurried)
-            && saved < run_state.committed()
+        saved < run_state.committed()
             && !run_state.is_job_ending()
             && (!view.has_hosts_for_quorum() || lacks_second)
+            && (is_announced || !run_state.is_stop_hurried())
             && view.now <= *self.awaited_since.get_or_insert(view.now) + view.timeouts().final_save
     }
 }
