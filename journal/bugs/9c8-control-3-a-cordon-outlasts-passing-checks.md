@@ -12,4 +12,4 @@ Ids: 9c8-control-3. It was found by the independent test of the control plane.
 
 **Cost.** One request to the leader for each check, or 51 a second from 3,072 machines. They add no entries.
 
-**What stays.** A new leader has heard of no failure, and may lift such a cordon until the next one.
+**A new leader** had heard of no failure, and lifted the cordon at the sound launcher's next report. It now takes its election for the last failure, so an election delays a recovery by up to three checks. The test is `a_new_leader_lifts_a_cordon_only_for_checks_that_it_has_been_there_for`.

@@ -215,3 +215,18 @@ fn one_launchers_passes_do_not_lift_a_cordon_while_anothers_check_fails() {
         assert_eq!(counts(&world).0, cordoned);
     }
 }
+
+#[test]
+fn a_new_leader_lifts_a_cordon_only_for_checks_that_it_has_been_there_for() {
+    let mut world = at_step(paired(), 0, 5);
+    fail_check(&mut world, "d1m0");
+    run(&mut world, MINUTE);
+    let leader = world.leader().unwrap();
+    crash(&mut world, leader, SECOND);
+    for cordoned in [2, 0] {
+        run(&mut world, MINUTE);
+        tell(&mut world, "d1m0", CordonChange::CheckPassed(MINUTE * 2));
+        run(&mut world, SECOND * 5);
+        assert_eq!(counts(&world).0, cordoned);
+    }
+}

@@ -10,14 +10,19 @@ use crate::run_state::{Cordons, Entry};
 /// A search looks at every host.
 const SEARCH_GAP: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
 pub(super) struct HealthChecks {
+    /// The previous leader may have heard of a failure until then.
+    elected_at: Now,
     /// When a launcher of each cordoned machine has last reported a failure.
     failed_at: BTreeMap<String, Now>,
     next_search: Now,
 }
 
 impl HealthChecks {
+    pub fn new(elected_at: Now) -> Self {
+        Self { elected_at, failed_at: BTreeMap::new(), next_search: Now::default() }
+    }
+
     /// Launchers repeat what their checks say, and several may share a machine.
     pub fn is_news(
         &mut self,
@@ -36,7 +41,7 @@ impl HealthChecks {
             }
             &CordonChange::CheckPassed(lasting) => {
                 cordons.is_news(machine, false)
-                    && self.failed_at.get(machine).is_none_or(|&at| at + lasting <= now)
+                    && *self.failed_at.get(machine).unwrap_or(&self.elected_at) + lasting <= now
             }
             CordonChange::Set(_) | CordonChange::Lift => true,
         }
