@@ -27,6 +27,34 @@ fn a_sum_whose_reads_fail_is_read_again_for_the_whole_wait() {
 }
 
 #[test]
+fn new_leaders_neither_prolong_nor_shorten_the_wait_for_a_failing_disk_or_store() {
+    let elect = |world: &mut World| {
+        let node = world.leader().unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, SECOND);
+    };
+    for is_store in [false, true] {
+        let mut shape = with_store();
+        shape.spec.checkpoint_every_steps = 10;
+        let mut world = at_step(shape, 1, 19);
+        if is_store {
+            assert_eq!(world.run_until(MINUTE, |it| it.has_manifest(Step(20))), Ok(true));
+            black_out(&mut world, |_| (Disk::Kept, SECOND));
+            elect(&mut world);
+            world.inflict(Fault::StoreDown, NEVER);
+        } else {
+            black_out(&mut world, |_| (Disk::Kept, SECOND));
+        }
+        world.host_nodes().for_each(|node| world.inflict(Fault::ReadErrors(node), NEVER));
+        for _ in 0..2 {
+            assert!(!trains(&mut world, 1, MINUTE * 5));
+            elect(&mut world);
+        }
+        assert!(!trains(&mut world, 1, SECOND * 280));
+        assert!(trains(&mut world, 1, MINUTE * 3), "{is_store} {:?}", world.impasse());
+    }
+}
+
+#[test]
 fn a_held_run_goes_on_reading_a_sum_after_the_wait() {
     let mut world = at_step(noisy(), 1, 10);
     black_out(&mut world, |_| (Disk::Kept, SECOND));

@@ -218,7 +218,8 @@ pub enum Entry {
         /// The only groups that may compute its batches. If it is empty, any may again.
         takers: GroupSet,
     },
-    /// The impasse has lasted at least this long since a host last returned. The next leader goes on from there.
+    /// The impasse has lasted at least this long since a host last returned or listed the sum. The next
+    /// leader goes on from there.
     Waited(std::time::Duration),
     /// See [`spareline_protocol::Report::missed_earlier`].
     MissedEarlier(Vec<u64>),

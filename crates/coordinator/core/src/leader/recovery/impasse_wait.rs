@@ -35,7 +35,7 @@ pub(crate) struct ImpasseWait {
     awaited: BTreeSet<HostId>,
     returned: BTreeSet<HostId>,
     last_return: Now,
-    /// What earlier leaders have waited, unless a host has returned since.
+    /// What earlier leaders have waited, unless a host has returned or listed the sum since.
     inherited: Duration,
     /// What the status says.
     pub shown: Option<Refusal>,
@@ -54,18 +54,20 @@ impl ImpasseWait {
         if self.step.take_if(|it| it.0 != step).is_some() || !sources.is_sum_listed {
             (self.listed_since, self.retry_at) = (None, None);
         }
-        if sources.is_sum_listed {
-            self.listed_since.get_or_insert(view.now);
+        // A host that has yet to find a new leader does not return when it does, nor list anything new.
+        let is_settled = self.began.is_some_and(|it| view.now > it + view.timeouts().outage);
+        if sources.is_sum_listed && self.listed_since.is_none() {
+            self.listed_since = Some(view.now);
+            if is_settled {
+                self.inherited = Duration::ZERO;
+            }
         }
         for &host in self.awaited.iter().filter(|&&it| view.is_alive(it)) {
             if self.returned.insert(host) {
                 (self.last_return, self.inherited) = (view.now, Duration::ZERO);
             }
         }
-        // A host that has yet to find a new leader does not return when it does.
-        if self.inherited.is_zero()
-            || self.began.is_some_and(|it| view.now > it + view.timeouts().outage)
-        {
+        if self.inherited.is_zero() || is_settled {
             self.awaited.extend(sources.hosts.iter().filter(|&&it| !view.is_alive(it)));
         }
         self.step.get_or_insert((step, view.now)).1
@@ -80,7 +82,8 @@ impl ImpasseWait {
 
     /// The time that has been waited, whenever the log lacks a part of it that is worth an entry.
     pub fn unlogged(&self, view: View) -> Option<Duration> {
-        let waited = view.now.saturating_sub(self.began?.max(self.last_return)) + self.inherited;
+        let since = self.began?.max(self.last_return).max(self.listed_since.unwrap_or_default());
+        let waited = view.now.saturating_sub(since) + self.inherited;
         let (logged, limit) = (view.run_state.waited_at_impasse(), view.timeouts().boot_wait);
         (waited < logged || logged < limit && waited > logged + limit / ENTRIES_PER_WAIT)
             .then_some(waited)
@@ -106,7 +109,7 @@ impl ImpasseWait {
         };
         let unread = self.listed_since.into_iter().chain(sources.has_store.then_some(began));
         let ends =
-            sources.hosts.iter().map(of_host).chain(unread.map(|it| it + timeouts.boot_wait));
+            sources.hosts.iter().map(of_host).chain(unread.map(|it| it + rest(timeouts.boot_wait)));
         ends.max().unwrap_or_default()
     }
 }
