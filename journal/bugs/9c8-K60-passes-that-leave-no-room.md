@@ -11,8 +11,6 @@ Ids: 9c8-K60, 9c8-K62 and 9c8-K68, which are open. Found by the simulator and by
 
 So the first and third cannot keep the 30 s with passes of over 30 s, and today's second not with passes of over 15 s.
 
-**A wait that is not a pass.** In seed 7103325 at commit 89d446fd, the only failure of 4,000 fresh seeds, a dead NIC left one of two groups alone just as its batch gave an outlier.
-The step waited for another machine, which takes up to ten times `step_retry_s`, or 50 s. None could come, since the spares did not make up a block.
-A shorter wait would commit an unchecked outlier wherever a spare needs that long, so it stays. To ask the placement whether the spares fit would end this case only.
+**A wait that is not a pass.** A lone group's outlier waits up to 50 s for another machine, [if one may come](9c8-seed-7103325-an-outlier-waits-for-nobody.md).
 
 **Tests.** `an_outlier_of_the_only_older_group_costs_a_trial_under_30_s` is expected to fail.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::{Cause, Change, Review};
-use spareline_protocol::{GroupId, Step, StoredSumsMode};
+use spareline_protocol::{Command, CordonChange, GroupId, Step, StoredSumsMode};
 use spareline_sim::{Disk, Fault, Flaw, Node, Shape, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -77,6 +77,47 @@ fn a_lone_groups_real_outliers_commit_and_only_the_first_takes_a_spare() {
         holders.dedup();
         assert_eq!((holders.len(), caught(&world)), (1 + spares as usize, vec![]));
     }
+}
+
+fn assert_outlier_is_in_time(world: &mut World, group: u32) {
+    world.inflict(Fault::BadBatch(GroupId(group), Flaw::Outlier), Duration::ZERO);
+    let (goal, retries) = (Step(world.committed().0 + 3), |it: &World| {
+        it.run_state().unwrap().reviews().counts.retries
+    });
+    let before = retries(world);
+    assert_eq!(world.run_until(SECOND * 30, |it| it.committed() >= goal), Ok(true));
+    assert!(retries(world) > before);
+}
+
+#[test]
+fn a_lone_groups_outlier_does_not_wait_for_spares_that_cannot_take_its_slots() {
+    let mut in_blocks = Shape { machine_size: 2, ..shape(2, 2, 1) };
+    in_blocks.spec.hosts_per_block = Some(2);
+    let mut in_domains = shape(2, 2, 1);
+    in_domains.spec.borrow_spares = false;
+    for shape in [in_blocks, in_domains] {
+        let mut world = at_step(shape, 0, 5);
+        ["g1r0", "g1r1"].map(|it| holder(&world, it)).into_iter().for_each(|it| {
+            world.inflict(crash(it), FOR_GOOD);
+        });
+        train(&mut world, 3);
+        assert_outlier_is_in_time(&mut world, 0);
+    }
+
+    let mut world = at_step(shape(1, 1, 1), 0, 5);
+    let spare = world.status().unwrap().hosts.into_iter().find(|it| it.slot.is_none()).unwrap();
+    world.command(Command::Cordon { name: spare.name, change: CordonChange::Set(String::new()) });
+    assert_outlier_is_in_time(&mut world, 0);
+}
+
+#[test]
+fn a_lone_groups_outlier_does_not_wait_for_a_group_whose_links_stay_broken() {
+    let mut world = at_step(Shape { own_exchange: true, ..shape(2, 2, 0) }, 0, 5);
+    let node = holder(&world, "g0r1");
+    let to = world.host_nodes().filter(|&it| it != node).collect();
+    world.inflict(Fault::DeadPath { node, to }, FOR_GOOD);
+    train(&mut world, 2);
+    assert_outlier_is_in_time(&mut world, 1);
 }
 
 #[test]

@@ -18,8 +18,8 @@ use super::{
 };
 use crate::{
     leader::{View, faults::response::ready_replacements},
-    placement::Move,
-    run_state::{Entry, Fault, Membership, Opinion, Review, Role},
+    placement::{Health, Move, Occupancy, Occupant, Spare},
+    run_state::{Cause, Entry, Fault, HostRecord, Membership, Opinion, Review, Role},
 };
 
 /// While a spare gets ready to settle a dispute, the run waits this many times `step_retry_s`.
@@ -57,7 +57,8 @@ pub fn review(view: View, step: &StepResults) -> Option<Next> {
     let is_known = |it: &&Batch| {
         it.own().norm().is_some_and(|it| run_state.reviews().baseline.lone.has_had_outlier(it))
     };
-    let awaits_others = (is_replay || !odd.iter().all(is_known))
+    let awaits_others = !odd.is_empty()
+        && (is_replay || !odd.iter().all(is_known))
         && !is_over
         && (is_a_group_returning(view) || has_spares(view, group));
     let is_trusted = have_repeated && (is_replay || !run_state.assignments().is_convicted(group));
@@ -118,23 +119,57 @@ fn lone_group(view: View) -> Option<GroupId> {
     participants.iter().next().filter(|_| participants.len() == 1)
 }
 
+/// A host whose links were broken at its latest try too is as far away as a dead one.
 fn is_a_group_returning(view: View) -> bool {
-    view.absent_groups().any(|it| view.is_every_rank(it, |host| view.is_alive(host)))
+    let may_come = |host| {
+        let record = view.run_state.assignments().host(host);
+        view.is_alive(host)
+            && (record.blamed != Some(Cause::Unreachable) || record.failure_count < 2)
+    };
+    view.absent_groups().any(|it| view.is_every_rank(it, may_come))
 }
 
-/// Whether spares that were never caught could get ready for all of the group's slots.
+/// Whether spares that were never caught could get ready for all of the group's slots. Placement
+/// decides that, since a slot may need a spare of its own domain, or a whole machine.
 fn has_spares(view: View, group: GroupId) -> bool {
-    let spares = view.run_state.assignments().hosts().filter(|&(host, it)| {
-        let is_free = match it.role {
-            Role::Replacement(slot) => slot.group == group,
-            role => role == Role::Spare,
-        };
-        is_free && view.is_alive(host) && !it.draining && !it.trust.is_convicted
+    let (spec, assignments) = (view.run_state.spec(), view.run_state.assignments());
+    let is_fit = |host| {
+        view.is_alive(host) && !view.is_unwanted(host) && !assignments.host(host).trust.is_convicted
+    };
+    let occupant = |slot| {
+        let host = assignments.holder(slot)?;
+        let &HostRecord { domain, machine, .. } = assignments.host(host);
+        Some(Occupant { host, domain, machine, health: Health::Healthy })
+    };
+    let idle =
+        assignments.unassigned().filter(|&(host, it)| it.role == Role::Spare && is_fit(host));
+    let spares = idle.map(|(host, &HostRecord { domain, machine, placement_hint, .. })| Spare {
+        host,
+        domain,
+        machine,
+        placement_hint,
+        holds: None,
+        failure_count: 0,
     });
-    let slots = view.run_state.spec().slots().filter(|it| it.group == group);
-    let fit =
-        slots.zip(spares).filter(|&(slot, (host, _))| view.can_prepare_alone(&Move { host, slot }));
-    fit.count() == view.run_state.spec().hosts_per_group as usize
+    let mut occupancy = Occupancy {
+        spec,
+        hosts_per_block: view.run_state.hosts_per_block(),
+        assigned_slots: spec.slots().map(occupant).collect(),
+        spares: spares.collect(),
+        training: view.run_state.participants().clone(),
+        starting_up: false,
+    };
+    let mut successors = assignments.replacements().clone();
+    successors.retain(|_, &mut host| is_fit(host));
+    spec.members(group).all(|slot| {
+        if !successors.contains_key(&slot) {
+            for to in occupancy.replacements(slot) {
+                occupancy.spares.retain(|it| it.host != to.host);
+                successors.insert(to.slot, to.host);
+            }
+        }
+        successors.get(&slot).is_some_and(|&host| view.can_prepare_alone(&Move { host, slot }))
+    })
 }
 
 fn refusal(view: View, group: GroupId) -> Refusal {
