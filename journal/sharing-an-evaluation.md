@@ -64,7 +64,7 @@ Hugging Face's loss is a mean of the batches' means, so the parts have the very 
 
 **A lost main group costs a plain loop two passes.** The code after `run.step` is the rest of a function, which only a pass reaches. The pass that is waiting has read the next step's number, so it cannot serve.
 The leader cannot know whether a dead owner had work to do, or had done it: the process may die between its last write and its report. So at least one more pass is needed, and a pass has no bound.
-To keep the first gradient would halve the cost, and would not close it. `run.on_takeover` needs no pass for the work.
+To keep the first gradient would halve the cost, and would not close it. `run.on_takeover` needs no pass for the work. `a_main_group_that_dies_at_its_commit_costs_under_30_s` is expected to fail.
 
 **A trainer's save that hangs holds all groups for `user_code_s`.** Take a save that is silent for ten minutes and then ends, and one that never ends. They look alike for 30 s, so the run must treat both alike.
 If it goes on without a repeat, the second loses its checkpoint. If it repeats the save, the first has two writers, and a save that is always silent holds the next group as well.

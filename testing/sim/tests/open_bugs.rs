@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::GroupId;
-use spareline_sim::{Disk, Fault, Flaw, Node, Shape, World};
+use spareline_protocol::{Command, CordonChange, GroupId};
+use spareline_sim::{Disk, Fault, Flaw, Node, Script, Shape, World};
 
 fn crash(node: Node, disk: Disk) -> Fault {
     Fault::Crash { node, disk, loses_power: true }
@@ -146,4 +146,39 @@ fn a_hang_in_a_sharded_group_that_the_quorum_needs_costs_under_30_s_if_a_spare_i
     world.inflict(Fault::Hang { node: holder(&world, "g0r1"), is_deaf: true }, FOR_GOOD);
     let has_committed = world.run_until(secs(30), |it| it.committed().0 > 5).unwrap();
     assert!(has_committed, "9c8-K51");
+}
+
+/// The leader cannot know that the dead group had nothing to do, and only a pass reaches that code.
+#[test]
+#[should_panic(expected = "9c8-K61")]
+fn a_main_group_that_dies_at_its_commit_costs_under_30_s() {
+    let script =
+        Script { every: 1000, follow_up_time: secs(1), is_declared: true, has_barrier: false };
+    let shape = Shape {
+        script: Some(script),
+        compute_time: secs(18),
+        own_exchange: true,
+        ..Shape::plain(3, 1)
+    };
+    let mut world = at_step(shape, 0, 3);
+    world.inflict(crash(holder(&world, "g0r0"), Disk::Kept), FOR_GOOD);
+    assert!(is_in_time(&mut world, secs(19)), "9c8-K61");
+}
+
+/// The next job cannot tell whether the operator wants the host back, or has yet to start another.
+#[test]
+#[should_panic(expected = "9c8-K68")]
+fn a_run_that_needs_a_cordoned_host_goes_on_after_a_preemption() {
+    let mut shape = without_spares(2, 1);
+    shape.spec.min_groups = 2;
+    let mut world = at_step(shape, 0, 3);
+    world.command(Command::Cordon { name: "d1".into(), change: CordonChange::Set(String::new()) });
+    train(&mut world, 3);
+    world.command(Command::Preempt);
+    let has_ended = |it: &World| it.run_state().unwrap().ending().is_some();
+    assert_eq!(world.run_until(secs(60), has_ended), Ok(true));
+    world.command(Command::NewJob);
+    world.host_nodes().for_each(|node| world.inflict(crash(node, Disk::Kept), secs(1)));
+    assert_eq!(world.run_until(secs(60), |it| !has_ended(it)), Ok(true));
+    assert!(commits_within(&mut world, secs(300)), "9c8-K68");
 }
