@@ -72,7 +72,7 @@ class Connection:
         launcher.attach()
         self.store = StoreServer(ip, setting("CREDENTIALS"), _is_on("INSECURE_NETWORK"))
         self.host = _native.Host(options, parameters, facts, steps, self.store.port, job.describe())
-        self._sigterm = signals.SigtermListener(self.host.leave)
+        self._sigterm = signals.SigtermListener(self.host)
         output.outlive_reader()
         atexit.register(self.close)
 

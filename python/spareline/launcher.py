@@ -57,7 +57,7 @@ def report(event: object) -> None:
     if is_present():
         # A file's name that is not UTF-8 has lone surrogates, which the launcher could not read.
         line = json.dumps(event, ensure_ascii=False).encode(errors="replace")
-        with suppress(OSError), open(_reports_file(), "ab") as file:
+        with suppress(OSError), open(reports_file(), "ab") as file:
             file.write(line + b"\n")
 
 
@@ -73,7 +73,7 @@ def _words(error: BaseException) -> str:
     return ""
 
 
-def _reports_file() -> str:
+def reports_file() -> str:
     """That in the launcher's memory needs no disk, but may be out of a container's reach."""
     with suppress(OSError, KeyError):
         path = os.environ["SPARELINE_REPORTS_IN_MEMORY"]

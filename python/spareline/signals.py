@@ -12,7 +12,6 @@ import os
 import signal
 import threading
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import dataclass
 from types import FrameType
 from typing import Any, NoReturn
@@ -40,14 +39,15 @@ flags = Flags()
 
 
 class SigtermListener:
-    """Calls `leave` at the first SIGTERM. Until it is closed, none ends the process."""
+    """Has the host leave at the first SIGTERM. Until it is closed, none ends the process."""
 
-    def __init__(self, leave: Callable[[], object]) -> None:
+    def __init__(self, host: _native.Host) -> None:
         global _listener
         read_end, self._pipe = os.pipe()
         os.set_blocking(self._pipe, False)
+        reports = launcher.reports_file() if launcher.is_present() else None
         self._thread = threading.Thread(
-            target=self._listen, args=(read_end, leave), name="sigterm", daemon=True
+            target=host.leave_on_sigterm, args=(read_end, reports), name="sigterm", daemon=True
         )
         self._thread.start()
         _listener = self
@@ -65,14 +65,6 @@ class SigtermListener:
             os.write(self._pipe, b"\0")
             self._thread.join()
             os.close(self._pipe)
-
-    @staticmethod
-    def _listen(read_end: int, leave: Callable[[], object]) -> None:
-        with open(read_end, "rb", buffering=0) as pipe:
-            while any(pipe.read(1)):
-                launcher.report("sigterm")
-                with suppress(_native.SparelineError):  # The host has just been closed.
-                    leave()
 
 
 def _stop_listening() -> None:

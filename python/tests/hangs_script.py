@@ -1,5 +1,6 @@
 """Every gradient is 1 and so is the rate. At step 8 the trouble that a test names strikes once."""
 
+import ctypes
 import os
 import sys
 import time
@@ -31,6 +32,13 @@ def once(name: str = "struck") -> bool:
 def hang_until_released() -> None:
     while not (out / "released").exists():
         time.sleep(0.1)
+
+
+def hang_with_the_gil() -> None:
+    libc, mutex = ctypes.PyDLL(None), ctypes.create_string_buffer(64)
+    libc.pthread_mutex_lock(mutex)
+    libc.creat(bytes(out / "struck"), 0o600)
+    libc.pthread_mutex_lock(mutex)
 
 
 def save_until_released() -> None:
@@ -68,6 +76,9 @@ def evaluate(step: int) -> None:
     elif trouble == "endless" and step == 8:
         with run.evaluating():
             save_until_released()
+    elif trouble == "native" and step == 8:
+        with run.evaluating():
+            hang_with_the_gil()
     elif trouble == "sharded" and step == 8:
         with run.evaluating():
             if run.is_main:

@@ -1,10 +1,12 @@
 """Scripts that hang, and evaluations that only seem to. The simulator has the larger shapes."""
 
+import json
 import subprocess
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
+from signal import SIGTERM
 
 import pytest
 import torch
@@ -87,6 +89,19 @@ def test_a_sigterm_saves_although_an_evaluation_goes_on(cluster: Cluster):
     (cluster.out / "released").touch()
     cluster.launcher.wait(PATIENCE_S)
     assert cluster.export()["weight"].item() == -8
+
+
+def test_a_sigterm_reaches_a_host_that_hangs_in_c_code(cluster: Cluster):
+    launch(cluster, "--groups 2 --min-groups 1 --spares 0", "native", FOREVER, late_max_s=2)
+    cluster.until("it hung", (cluster.out / "struck").exists)
+    name = cluster.holder(group=0)
+    cluster.send(SIGTERM, name)
+
+    def has_left() -> bool:
+        hosts = json.loads(cluster.command("status", "--json", "--hosts"))["hosts"]
+        return any((it["name"], it["condition"]) == (name, "left") for it in hosts)
+
+    cluster.until("it had left", has_left)
 
 
 @pytest.mark.parametrize("trouble", ["saves", "saves-in-update"])

@@ -1,6 +1,6 @@
 //! A [`spareline_host::Host`] for a trainer that is written in Python.
 
-use std::{fmt::Display, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+use std::{fmt::Display, os::fd::RawFd, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -382,8 +382,15 @@ impl Host {
         self.running().map(|host| host.announce_restart())
     }
 
-    fn leave(&self) -> PyResult<()> {
-        self.running().map(|host| host.leave())
+    /// Follows the pipe of `catch_sigterm` until it has a zero, and leaves at each signal. It does
+    /// that without the GIL, which a script that hangs in C code may keep for good.
+    fn leave_on_sigterm(&self, py: Python<'_>, pipe: RawFd, reports: Option<PathBuf>) {
+        py.detach(|| {
+            super::sigterm::follow(pipe, reports.as_deref(), || {
+                let host = self.running.lock().clone();
+                host.inspect(|it| it.leave());
+            })
+        })
     }
 
     /// After this no thread of the host enters Python, so the interpreter may shut down.

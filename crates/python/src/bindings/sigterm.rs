@@ -4,8 +4,11 @@
 //! that thread's bytecodes.
 
 use std::{
-    io,
+    fs::File,
+    io::{self, Read, Write},
     mem::{transmute, zeroed},
+    os::fd::{FromRawFd, RawFd},
+    path::Path,
     ptr::{null, null_mut},
     sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering::SeqCst},
 };
@@ -35,6 +38,21 @@ pub fn catch_sigterm(pipe: c_int, is_callable: bool) {
     PIPE.store(pipe, SeqCst);
     LISTENER.store(std::process::id().cast_signed(), SeqCst);
     keep_catching_sigterm();
+}
+
+/// For each signal in the pipe, tells the launcher through its file of `reports`, and calls `leave`.
+/// At a zero it closes the pipe.
+pub fn follow(read_end: RawFd, reports: Option<&Path>, leave: impl Fn()) {
+    // SAFETY: the caller has made the pipe, and gives this end away.
+    let (mut pipe, mut byte) = (unsafe { File::from_raw_fd(read_end) }, [0]);
+    while pipe.read_exact(&mut byte).is_ok() && byte != [0] {
+        if let Some(Ok(mut file)) =
+            reports.map(|it| File::options().append(true).create(true).open(it))
+        {
+            let _ = file.write_all(b"\"sigterm\"\n");
+        }
+        leave();
+    }
 }
 
 /// Takes the signal back from a native library, whose handler would usually end the process.
