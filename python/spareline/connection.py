@@ -8,6 +8,7 @@ from ipaddress import ip_address
 from pathlib import Path
 
 from spareline import _native, job, launcher, output, signals, timeouts, versions
+from spareline.environment import set_variables
 from spareline.errors import refusal
 from spareline.tcp_store import StoreServer
 
@@ -92,11 +93,11 @@ def _confine_torch_distributed(ip: str) -> str:
     # NCCL_SOCKET_IFNAME is nobody's consent, because many clusters set it for every user.
     if ip_address(ip).is_loopback:
         if not (is_trusted and "NCCL_SOCKET_IFNAME" in os.environ):
-            os.environ["NCCL_SOCKET_IFNAME"] = "lo"
+            set_variables(NCCL_SOCKET_IFNAME="lo")
     elif is_trusted or setting("CREDENTIALS") is None:
         pass  # Without credentials or --insecure-network, the host itself refuses to listen there.
     elif address := _address_on(named.split(","), ip):
-        os.environ["NCCL_SOCKET_IFNAME"] = f"={named}"
+        set_variables(NCCL_SOCKET_IFNAME=f"={named}")
         return address
     else:
         raise refusal(

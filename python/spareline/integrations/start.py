@@ -24,6 +24,7 @@ from torch import nn
 from spareline import job
 from spareline._native import BadInputError, Origin
 from spareline.connection import host_name, setting
+from spareline.environment import set_variables
 from spareline.integrations.files import replace, sync
 from spareline.integrations.first_folder import common_places
 from spareline.integrations.first_weights import first_weights
@@ -89,7 +90,7 @@ class Start:
             self.write("elected", b"")
         if self._is_candidate and not self._had_joined and setting("COORDINATORS"):
             # It has opened the logs, so it should stay the main process.
-            os.environ["SPARELINE_SLOT"] = _FIRST_SLOT
+            set_variables(SPARELINE_SLOT=_FIRST_SLOT)
 
     def with_first_weights(self, model: nn.Module) -> AbstractContextManager[object]:
         """For an evaluation before training."""

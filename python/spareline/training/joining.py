@@ -12,6 +12,7 @@ import torch.distributed as dist
 from spareline import launcher, timeouts, torch_compat
 from spareline._native import Task
 from spareline.connection import Connection
+from spareline.environment import set_variables
 from spareline.errors import ExitReason, RestartRequired, RunExit, refusal
 from spareline.gradients import ports, witness
 from spareline.parallel import objects, replica_group
@@ -109,8 +110,7 @@ def _take_rank(connection: Connection, slot: Task.Prepare, is_rank_unread: bool)
             f"it is now rank {slot.rank}, and has read RANK={os.environ['RANK']} before "
             "spareline.init_process_group(); read it afterwards to keep spares warm"
         )
-    os.environ.update(true, ROLE_RANK=true["RANK"])
+    set_variables(**true, ROLE_RANK=true["RANK"])
     if launcher.is_present():
-        os.environ["GROUP_RANK"] = str(
-            slot.rank // int(os.environ.get("LOCAL_WORLD_SIZE", slot.ranks))
-        )
+        local_ranks = int(os.environ.get("LOCAL_WORLD_SIZE", slot.ranks))
+        set_variables(GROUP_RANK=str(slot.rank // local_ranks))

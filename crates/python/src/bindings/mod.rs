@@ -1,5 +1,6 @@
 mod adam;
 mod digests;
+mod environment;
 mod errors;
 mod exchange;
 mod exit;
@@ -41,6 +42,7 @@ mod _native {
     use super::{
         adam::Adam,
         digests::{Sweep, Words},
+        environment::reserve_variable,
         errors::{BadInputError, InternalError, RunHaltedError, SparelineError, UnavailableError},
         exchange::{Sources, average_blocks, fingerprints, finish_slice},
         exit::terminate_handler,
