@@ -8,8 +8,11 @@
 //! | [`Rotation::Trusted`] | old, new | old, new |
 //! | [`Rotation::InUse`] | old, new | new, old |
 //! | [`Rotation::Done`] | new | new |
+//!
+//! A set may also have a file `host@MACHINE.pem` for each machine, whose certificate names it.
 
 use std::{
+    collections::BTreeSet,
     fs,
     io::{self, Write},
     net::IpAddr,
@@ -23,7 +26,7 @@ use rcgen::{
 };
 use rustix::fs::{XattrFlags, fsetxattr, getxattr};
 use spareline_node::durable;
-use spareline_protocol::Refusal;
+use spareline_protocol::{Refusal, is_valid_name};
 use x509_parser::{extensions::GeneralName, pem::parse_x509_pem};
 
 use crate::{
@@ -48,11 +51,23 @@ pub enum Rotation {
 /// The name and the text of each file, with the authority's last.
 type Files = Vec<(String, String)>;
 
+/// Whom a certificate is for: a role, and for a host perhaps one machine.
+type Holder = (Role, Option<String>);
+
 impl Credentials {
     /// Makes a new set in `dir`, overwriting nothing. Browsers will accept the coordinators'
     /// status page under `page_names` (host names or IP addresses) and on loopback.
     pub fn create(dir: &Path, page_names: &[String]) -> Result<(), Refusal> {
-        let files = new_set(page_names)?;
+        Self::create_for(dir, page_names, &[])
+    }
+
+    /// The same, with a host's file for each of these machines that speaks for no other.
+    pub fn create_for(
+        dir: &Path,
+        page_names: &[String],
+        machines: &[String],
+    ) -> Result<(), Refusal> {
+        let files = new_set(&holders(machines.iter().cloned())?, page_names)?;
         if let Some((name, _)) = files.iter().find(|(name, _)| dir.join(name).exists()) {
             let cause = format!("{} exists already", dir.join(name).display());
             return Err(Refusal::new(cause, "choose an empty folder, or go on using this set"));
@@ -64,12 +79,28 @@ impl Credentials {
     /// leaves files that work, and the next one makes that stage again. Without `page_names`,
     /// the new set has those of the old one.
     pub fn rotate(dir: &Path, page_names: &[String]) -> Result<Rotation, Refusal> {
+        Self::rotate_adding(dir, page_names, &[])
+    }
+
+    /// The same. The new set has files for these machines, and for those that have one in `dir`.
+    pub fn rotate_adding(
+        dir: &Path,
+        page_names: &[String],
+        machines: &[String],
+    ) -> Result<Rotation, Refusal> {
         let authorities = blocks(&read_file(&dir.join(AUTHORITY_FILE))?);
+        let known = machines_in(dir);
+        if let Some(name) = machines.iter().find(|&it| authorities.len() > 1 && !known.contains(it))
+        {
+            return Err(too_late(name, "--machine"));
+        }
+        let holders = holders(known.into_iter().chain(machines.iter().cloned()))?;
+        // No node needs the monitor's file, and a machine may be new.
+        let is_optional = |it: &Holder| it.0 == Role::Monitor || it.1.is_some();
         let mut roles = Vec::new();
-        for role in Role::ALL {
-            let path = dir.join(role.file_name());
-            // No node needs the monitor's file.
-            let is_absent = role == Role::Monitor && !path.exists();
+        for holder in &holders {
+            let path = dir.join(file_name(holder));
+            let is_absent = is_optional(holder) && !path.exists();
             roles.push(if is_absent { Vec::new() } else { blocks(&read_file(&path)?) });
         }
         let pair_of = |authority: &str, pairs: &[String]| {
@@ -85,7 +116,7 @@ impl Credentials {
         };
         let sets = Vec::from_iter(authorities.iter().map(set_of));
         let is_whole = |set: &[String]| {
-            Role::ALL.iter().zip(set).all(|(&role, it)| role == Role::Monitor || !it.is_empty())
+            holders.iter().zip(set).all(|(holder, it)| is_optional(holder) || !it.is_empty())
         };
         let join = |first: &[String], second: &[String]| {
             Vec::from_iter(
@@ -94,15 +125,12 @@ impl Credentials {
         };
         let names = sets.last().and_then(|set| page_names_in(&set[0])).unwrap_or_default();
         if let Some(name) = page_names.iter().find(|it| sets.len() > 1 && !is_among(it, &names)) {
-            return Err(Refusal::new(
-                format!("the new set has been made already, without the name {name}"),
-                "finish this rotation without --page-name, and give it to the first call of another",
-            ));
+            return Err(too_late(name, "--page-name"));
         }
         let page_names = if page_names.is_empty() { &names } else { page_names };
         let (stage, texts) = match &sets[..] {
             [old] if is_whole(old) => {
-                let new = Vec::from_iter(new_set(page_names)?.into_iter().map(|it| it.1));
+                let new = Vec::from_iter(new_set(&holders, page_names)?.into_iter().map(|it| it.1));
                 (Rotation::Trusted, join(old, &new))
             }
             [_, new]
@@ -115,7 +143,7 @@ impl Credentials {
             }
             [old, new] if is_whole(new) => {
                 let mut texts = join(new, old);
-                texts[Role::ALL.len()] = authorities.concat();
+                texts[holders.len()] = authorities.concat();
                 (Rotation::InUse, texts)
             }
             _ => {
@@ -126,9 +154,38 @@ impl Credentials {
                 ));
             }
         };
-        let names = Role::ALL.map(Role::file_name).into_iter().chain([AUTHORITY_FILE.into()]);
+        let names = holders.iter().map(file_name).chain([AUTHORITY_FILE.into()]);
         write_all(dir, &names.zip(texts).collect(), replace).map(|()| stage)
     }
+}
+
+fn too_late(name: &str, flag: &str) -> Refusal {
+    Refusal::new(
+        format!("the new set has been made already, without the name {name}"),
+        format!("finish this rotation without {flag}, and give it to the first call of another"),
+    )
+}
+
+/// Every role, and then these machines.
+fn holders(machines: impl Iterator<Item = String>) -> Result<Vec<Holder>, Refusal> {
+    let machines = BTreeSet::from_iter(machines);
+    if let Some(name) = machines.iter().find(|it| !is_valid_name(it)) {
+        let cause = format!("{name:?} cannot be the name of a machine");
+        return Err(Refusal::new(cause, "use letters, digits, `-`, `_` and `.`"));
+    }
+    let machines = machines.into_iter().map(|it| (Role::Host, Some(it)));
+    Ok(Role::ALL.map(|role| (role, None)).into_iter().chain(machines).collect())
+}
+
+fn file_name((role, machine): &Holder) -> String {
+    machine.as_ref().map_or_else(|| role.file_name(), |it| format!("host@{it}.pem"))
+}
+
+fn machines_in(dir: &Path) -> BTreeSet<String> {
+    let files = fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.file_name());
+    files
+        .filter_map(|it| Some(it.to_str()?.strip_prefix("host@")?.strip_suffix(".pem")?.into()))
+        .collect()
 }
 
 /// Each certificate of a file, with the key that follows it.
@@ -155,18 +212,18 @@ fn is_among(name: &str, names: &[String]) -> bool {
     names.contains(&name.parse().map_or_else(|_| name.into(), |ip: IpAddr| ip.to_string()))
 }
 
-fn new_set(page_names: &[String]) -> Result<Files, Refusal> {
+fn new_set(holders: &[Holder], page_names: &[String]) -> Result<Files, Refusal> {
     let reserved = |name: &&String| name.to_lowercase().ends_with(".spareline");
     if let Some(name) = page_names.iter().find(reserved) {
         let cause = format!("{name} is reserved for a role");
         return Err(Refusal::new(cause, "give the coordinators' real host names"));
     }
-    generate(page_names).map_err(|error| {
+    generate(holders, page_names).map_err(|error| {
         Refusal::new(format!("cannot make certificates: {error}"), "give plain host names")
     })
 }
 
-fn generate(page_names: &[String]) -> Result<Files, rcgen::Error> {
+fn generate(holders: &[Holder], page_names: &[String]) -> Result<Files, rcgen::Error> {
     let mut params = CertificateParams::default();
     // Clients tell the two authorities of a rotation apart by their names.
     let name = format!("Spareline run {:08x}", rand::random::<u32>());
@@ -176,7 +233,7 @@ fn generate(page_names: &[String]) -> Result<Files, rcgen::Error> {
     let authority = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
 
     let mut files = Vec::new();
-    for role in Role::ALL {
+    for holder @ &(role, ref machine) in holders {
         let mut names = vec![role.certified_name()];
         if role == Role::Coordinator {
             names.extend(["localhost", "127.0.0.1", "::1"].map(String::from));
@@ -185,12 +242,15 @@ fn generate(page_names: &[String]) -> Result<Files, rcgen::Error> {
         }
         let mut params = CertificateParams::new(names)?;
         params.distinguished_name.push(DnType::CommonName, format!("Spareline {role}"));
+        if let Some(machine) = machine {
+            params.distinguished_name.push(DnType::OrganizationalUnitName, machine.as_str());
+        }
         params.use_authority_key_identifier_extension = true;
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
         let key = KeyPair::generate()?;
         let certificate = params.signed_by(&key, &authority)?;
-        files.push((role.file_name(), certificate.pem() + &key.serialize_pem()));
+        files.push((file_name(holder), certificate.pem() + &key.serialize_pem()));
     }
     files.push((AUTHORITY_FILE.to_owned(), authority.pem()));
     Ok(files)

@@ -137,7 +137,9 @@ impl Acceptor {
                 let stream = credentials.accept(socket).await?;
                 let (role, home) = (stream.peer_role(), self.home.clone());
                 let greeting = async move {
-                    self.greet(self.network.tls_halves(stream.adopt()?), ends, Some(role)).await
+                    let peer_machine = stream.peer_machine();
+                    let halves = self.network.tls_halves(stream.adopt()?);
+                    Ok(Connection { peer_machine, ..self.greet(halves, ends, Some(role)).await? })
                 };
                 AbortOnDropHandle::new(home.spawn(greeting)).await?
             }
@@ -167,7 +169,8 @@ impl Acceptor {
             Ok(greeting) => greeting,
             Err(answer) => return Err(reject(writer, answer).await),
         };
-        let connection = Connection { peer_name, peer_run: None, purpose, reader, writer };
+        let connection =
+            Connection { peer_name, peer_run: None, peer_machine: None, purpose, reader, writer };
         let mut connection = connection.establish(self.network.hooks()).await;
         connection
             .writer

@@ -95,6 +95,8 @@ pub struct Connection {
     pub peer_name: String,
     /// The run of the node that was dialled, if it has [told](Network::tell_run) one.
     pub peer_run: Option<RunId>,
+    /// The machine of the host that has called, if its credentials are for that one alone.
+    pub peer_machine: Option<String>,
     /// What the connection is for, as the greeting said.
     pub purpose: Purpose,
     /// The receiving half.
@@ -262,7 +264,7 @@ impl Network {
         if !(purpose.admits(Role::Operator) && rustix::process::geteuid().is_root()) {
             self.0.security.check_user(ends).map_err(|it| DialError::Refused(at(it)))?;
         }
-        Ok(Connection { peer_name, peer_run, purpose, reader, writer }
+        Ok(Connection { peer_name, peer_run, peer_machine: None, purpose, reader, writer }
             .establish(self.hooks())
             .await)
     }

@@ -170,6 +170,10 @@ impl Secured {
         self.lease.session.role
     }
 
+    pub(crate) fn peer_machine(&self) -> Option<String> {
+        self.lease.session.machine().filter(|_| self.peer_role() == Role::Host)
+    }
+
     /// See [`tcp::adopt`].
     pub(crate) fn adopt(mut self) -> io::Result<Self> {
         let (mut known, socket) = (self.lease.socket.lock(), self.stream.get_mut().0);

@@ -85,6 +85,13 @@ impl Session {
         })
     }
 
+    /// The only machine that the peer's certificate is for, if it names one.
+    pub fn machine(&self) -> Option<String> {
+        let certificate = self.certificate.lock();
+        let (_, parsed) = x509_parser::parse_x509_certificate(&certificate).ok()?;
+        Some(parsed.subject().iter_organizational_unit().next()?.as_str().ok()?.into())
+    }
+
     pub fn renew(&self, later: &Self) {
         self.certificate.lock().clone_from(&later.certificate.lock());
     }

@@ -154,6 +154,31 @@ async fn a_rotation_closes_the_connections_of_the_old_key_and_no_others() {
     assert_eq!(far.reader.recv::<u8>().await.unwrap(), 7);
 }
 
+#[tokio::test]
+async fn a_machines_certificate_names_it_through_a_rotation_that_adds_and_drops_machines() {
+    let (dir, copy) = (tempfile::tempdir().unwrap(), new_credentials());
+    let dir = dir.path();
+    Credentials::create_for(dir, &[], &["kept".into(), "dropped".into()]).unwrap();
+    std::fs::remove_file(dir.join("host@dropped.pem")).unwrap();
+    assert!(Credentials::rotate_adding(dir, &[], &["../up".into()]).is_err());
+    for stage in [Rotation::Trusted, Rotation::InUse, Rotation::Done] {
+        assert_eq!(Credentials::rotate_adding(dir, &[], &["New_1.a".into()]), Ok(stage));
+        if stage != Rotation::Done {
+            assert!(Credentials::rotate_adding(dir, &[], &["late".into()]).is_err());
+        }
+        let (address, mut accepted) = serve(&certified(dir, Role::Coordinator), Role::Coordinator);
+        for machine in [None, Some("kept"), Some("New_1.a")] {
+            let file = machine.map_or("host.pem".into(), |it| format!("host@{it}.pem"));
+            std::fs::copy(dir.join(file), copy.path().join("host.pem")).unwrap();
+            std::fs::copy(dir.join("ca.pem"), copy.path().join("ca.pem")).unwrap();
+            let host = certified(copy.path(), Role::Host);
+            let _near = host.dial(&address, Purpose::Control).await.unwrap();
+            assert_eq!(accepted.recv().await.unwrap().peer_machine.as_deref(), machine);
+        }
+    }
+    assert!(!dir.join("host@dropped.pem").exists());
+}
+
 #[test]
 fn a_rotation_keeps_the_files_access_and_the_pages_names() {
     let dir = tempfile::tempdir().unwrap();

@@ -194,6 +194,62 @@ async fn with_credentials_each_role_can_do_only_its_own_work() {
     cluster.until_whole();
 }
 
+/// Each host is a machine with credentials of its own. The machine `m` has some too, and no host.
+fn begin_with_own_credentials(cluster: &mut Cluster, hosts: &[&str]) {
+    cluster.run(&format!("credentials keys --machine m,{}", hosts.join(",")));
+    for machine in hosts.iter().chain(&["m"]) {
+        let (keys, own) = (cluster.path("keys"), cluster.path(&format!("{machine}-keys")));
+        fs::create_dir(&own).unwrap();
+        fs::copy(keys.join("ca.pem"), own.join("ca.pem")).unwrap();
+        fs::copy(keys.join(format!("host@{machine}.pem")), own.join("host.pem")).unwrap();
+    }
+    for name in hosts {
+        cluster.start_with(name, &format!("--credentials {name}-keys"));
+    }
+    cluster.flags = "--credentials keys";
+    cluster.start(&["c0", "c1", "c2"]);
+    cluster.run("init");
+    cluster.until_whole();
+}
+
+#[test]
+fn a_relay_with_its_own_credentials_still_speaks_for_its_section() {
+    let mut cluster = Cluster::new();
+    let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    let shape = "groups = 2\nhosts_per_group = 2\nhosts_per_domain = 1\nrelays = true";
+    fs::write(cluster.path("run.toml"), config.replace("groups = 3", shape)).unwrap();
+    begin_with_own_credentials(&mut cluster, &["h0", "h1", "h2", "h3"]);
+    cluster.kill(&["c0", "c1", "c2"]);
+    cluster.start(&["c0", "c1", "c2"]);
+    cluster.until_whole();
+}
+
+#[test]
+fn a_machines_own_credentials_speak_for_no_other() {
+    let mut cluster = Cluster::new();
+    begin_with_own_credentials(&mut cluster, &["h0", "h1", "h2"]);
+    cluster.flags = "--credentials m-keys";
+    let refusal = cluster.refusal("host --name h9 --dir h9 --machine h0");
+    assert!(refusal.contains("are for the machine m"), "{refusal}");
+    fs::write(cluster.path("host.sh"), "while [ -e host.sh ]; do sleep 0.1; done").unwrap();
+    fs::write(cluster.path("check.sh"), "echo >> checks-$1; false").unwrap();
+    for machine in ["h0", "m"] {
+        let line = format!("launch --machine {machine} --dir l-{machine} --health-every-s 1");
+        let check = format!("sh check.sh {machine}");
+        let mut command = cluster.command(&line);
+        command.args(["--health-check", &check, "--python", "/bin/sh", "host.sh"]);
+        cluster.spawn(&format!("l-{machine}"), &mut command);
+        // A launcher has had the answer to one check before it begins the next.
+        eventually("it has been checked twice", || {
+            fs::read(cluster.path(&format!("checks-{machine}"))).ok().filter(|it| it.len() > 1)
+        });
+    }
+    cluster.flags = "--credentials keys";
+    let status = cluster.until("m is cordoned", |it| it.cordons.iter().any(|it| it.name == "m"));
+    assert_eq!(status.cordons.len(), 1);
+    fs::remove_file(cluster.path("host.sh")).unwrap();
+}
+
 #[test]
 fn strangers_at_the_addresses_of_dead_coordinators_cost_no_host() {
     let mut cluster = Cluster::new();

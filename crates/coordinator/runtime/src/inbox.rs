@@ -37,6 +37,8 @@ pub enum Input {
 /// The driver's end of a host's connection. Dropping it closes the connection.
 pub struct Link {
     pub outbox: Outbox,
+    /// The machine that the caller's credentials name, if any.
+    pub machine: Option<String>,
     pub _hang_up: oneshot::Sender<()>,
 }
 

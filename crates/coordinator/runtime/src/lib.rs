@@ -25,6 +25,7 @@ mod grown;
 mod http;
 mod inbox;
 mod links;
+mod machine_claims;
 mod peers;
 mod place;
 mod recorder;

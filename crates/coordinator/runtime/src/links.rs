@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 
-use spareline_coordinator_core::machine::LinkId;
+use spareline_coordinator_core::{machine::LinkId, run_state::RunState};
 use spareline_net::{Connection, Frame, IoThreads, Outbox};
-use spareline_protocol::{RunSpec, Up};
+use spareline_protocol::{Down, Notice, Request, RunSpec, Up};
 use tokio::{
     sync::oneshot,
     time::{Instant, timeout},
@@ -13,6 +13,7 @@ use tokio::{
 use crate::{
     connection_limit::Ticket,
     inbox::{Inbox, Input, Link},
+    machine_claims,
 };
 
 /// A host's connection is closed when this much is queued for it. The host catches up when it
@@ -46,12 +47,12 @@ pub async fn serve(
     writers: Arc<IoThreads>,
     _ticket: Ticket,
 ) {
-    let Connection { mut reader, writer, .. } = connection;
+    let Connection { mut reader, writer, peer_machine, .. } = connection;
     let Ok(last_seen @ Up::LastSeen(_)) = reader.recv().await else { return };
     let (_hang_up, hung_up) = oneshot::channel();
     let (outbox, backlog) = Outbox::new(OUTBOX_BYTES_MAX);
     writers.spawn(backlog.write_to(writer));
-    let link = Link { outbox, _hang_up };
+    let link = Link { outbox, machine: peer_machine, _hang_up };
     let reading = async {
         inbox.send(Input::LinkOpened(id, link)).await?;
         inbox.send(Input::Up(id, last_seen)).await?;
@@ -81,6 +82,21 @@ impl OpenLinks {
 
     pub fn contains(&self, id: LinkId) -> bool {
         self.open.contains_key(&id)
+    }
+
+    /// Takes the hellos that the link's credentials do not allow out of a message, and refuses them.
+    pub fn refuse_impostors(&mut self, id: LinkId, up: &mut Up, run_state: Option<&RunState>) {
+        let own = self.open.get(&id).and_then(|it| it.machine.as_ref());
+        let (Some(own), Up::Requests(requests), Some(run_state)) = (own, up, run_state) else {
+            return;
+        };
+        let mut refusals = Vec::new();
+        requests.retain(|(from, request)| {
+            let Request::Hello(hello) = request else { return true };
+            let refuse = |why| refusals.push(Down::To(*from, Notice::Refused(why)));
+            machine_claims::check_hello(own, hello, run_state).map_err(refuse).is_ok()
+        });
+        refusals.iter().for_each(|it| self.send(&[id], &Frame::new(it)));
     }
 
     /// Returns whether the link was open.
@@ -126,7 +142,7 @@ impl OpenLinks {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{Down, Incarnation, Notice};
+    use spareline_protocol::Incarnation;
 
     use super::*;
 

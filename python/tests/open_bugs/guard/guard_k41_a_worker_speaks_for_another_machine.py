@@ -1,6 +1,6 @@
-"""K41. Promise: D172, a worker gives no commands. docs/SECURITY.md:74 grants that it can claim another's name.
+"""K41. Promise: D172, a worker gives no commands. docs/SECURITY.md grants this for the shared `host.pem`.
 
-Trigger: an ordinary launcher that has only `host.pem` passes `--machine` with another machine's name, and a
+Trigger: an ordinary launcher that has only that file passes `--machine` with another machine's name, and a
 health check that fails.
 Expected: it cannot speak for that machine. Got: that machine is cordoned, and its worker loses its slot.
 Control: it passes a name of its own.

@@ -624,6 +624,12 @@ impl Assignments {
         self.machines.names()
     }
 
+    /// Whether the host has joined from the machine of this name.
+    pub fn is_on_machine(&self, host: HostId, name: &str) -> bool {
+        let record = self.host(host);
+        self.machines.id_of(record.domain, name) == Some(record.machine)
+    }
+
     /// The smallest thing that has this name. A machine often has its host's, and a domain its machine's.
     pub(super) fn scope_of(&self, name: &str) -> Option<Scope> {
         (self.named(name).map(|_| Scope::Host))

@@ -42,6 +42,10 @@ impl Machines {
         names
     }
 
+    pub fn id_of(&self, domain: DomainId, name: &str) -> Option<MachineId> {
+        self.ids.get(&(domain, name.into())).copied()
+    }
+
     pub fn count(&self) -> usize {
         self.ids.len()
     }

@@ -10,7 +10,10 @@ use super::{
     end_news::NewsIndex,
     messages::{Addressee, AdminRequest, Reply},
 };
-use crate::inbox::{Inbox, Input};
+use crate::{
+    inbox::{Inbox, Input},
+    machine_claims,
+};
 
 /// Answers the requests of one operator or launcher, one at a time.
 pub async fn serve(
@@ -25,6 +28,10 @@ pub async fn serve(
                 news = news.wait_for(|&index| index > after) => news.ok().map(|_| Reply::Done),
                 _hung_up = connection.reader.recv::<()>() => None,
             }
+        } else if let (Some(own), AdminRequest::Command(it)) = (&connection.peer_machine, &request)
+            && let Err(refusal) = machine_claims::check_command(own, &it.command)
+        {
+            Some(Reply::Refused(refusal))
         } else if connection.purpose == Purpose::Admin || is_open_to_launchers(&request) {
             ask(&inbox, run, request).await
         } else {

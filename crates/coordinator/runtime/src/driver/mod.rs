@@ -298,7 +298,10 @@ impl Driver {
     async fn take(&mut self, input: Input) -> Result<(), Refusal> {
         match input {
             Input::LinkOpened(id, link) => self.links.insert(id, link),
-            Input::Up(id, up) if self.links.contains(id) => {
+            Input::Up(id, mut up) if self.links.contains(id) => {
+                let instance = self.instance.as_ref().ok();
+                let run_state = instance.and_then(|it| it.coordinator.run_state());
+                self.links.refuse_impostors(id, &mut up, run_state);
                 self.startup.note_host(&up);
                 self.feed(Event::Up(id, up)).await;
             }
