@@ -167,6 +167,7 @@ class ShardReader:
         ):
             batch = next(self._iterator, _END)
         self._offset += batch is not _END
+        self._stream.note_progress()
         return batch
 
     def _next_epoch(self) -> None:

@@ -105,6 +105,8 @@ class Stream:
         self.source = source
         self.epochs = epochs
         self.uncopied: list[object] = []
+        #: Is called for each batch that a loader yields.
+        self.note_progress: Callable[[], None] = lambda: None
         self._would_repeat = False
         self.microbatches, self.together = microbatches, together
 

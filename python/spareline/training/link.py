@@ -2,6 +2,7 @@
 
 import gc
 import math
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from functools import partial
@@ -42,6 +43,7 @@ class Link:
         self.whereabouts: Whereabouts | None = None
         self._slow_work: SlowWork | None = None
         self._phase: str | None = None
+        self._phase_began = 0.0
 
     def connect(self, connect: Connect, shared: Facts) -> tuple[Connection, Task | None]:
         """A sharded model's host has joined already, and has got its first task."""
@@ -65,6 +67,7 @@ class Link:
             ports.serve(connection, trainer.state.device)
         if isinstance(source, StreamSource):
             lending.serve(connection, source.latest, source.is_to_come)
+            source.report_progress_to(self._extend_seek)
         host.report_settings(
             trainer.setup.rank,
             trainer.settings.own.encode(),
@@ -91,13 +94,22 @@ class Link:
         if connection is None or outer is not None:
             yield
             return
-        self._phase = phase
+        self._phase, self._phase_began = phase, time.monotonic()
         connection.host.set_script_phase(phase)
         try:
             yield
         finally:
             self._phase = None
             connection.host.set_script_phase(None)
+
+    def _extend_seek(self) -> None:
+        """Restarts the clock of `load_batch_s`, but so seldom that a late group still shows."""
+        slot, now = self._trainer.slot, time.monotonic()
+        if self._phase != "load_batch" or self.connection is None or slot is None:
+            return
+        if now - self._phase_began > slot.load_batch_s / 2:
+            self._phase_began = now
+            self.connection.host.set_script_phase("load_batch")
 
     @contextmanager
     def in_user_code(self, seconds: float = math.inf) -> Iterator[None]:

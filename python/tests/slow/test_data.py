@@ -84,3 +84,36 @@ def test_no_two_of_800_000_batches_share_a_seed(lab: Lab):
     ids = (BatchId(group, batch, 0, 8, 1, 0) for batch in range(100_000) for group in range(8))
     batches = numpy.array([load(it).tolist() for it in ids])
     assert len(numpy.unique(batches, axis=0)) == len(batches)
+
+
+SLOW_TO_SEEK = """
+import itertools, os, sys, time, torch, spareline
+
+is_slow = os.path.exists(sys.argv[1])
+
+def build(shard):
+    for number in itertools.count(shard.index, shard.count):
+        time.sleep(0.5 * (is_slow and shard.run_seed == 1 and number < 60))
+        yield torch.tensor([number % 7.0])
+
+torch.manual_seed(0)
+model = torch.nn.Linear(1, 1)
+run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+for batch in run.batches(spareline.Stream(build)):
+    time.sleep(0.1)
+    model(batch).backward()
+    run.step()
+"""
+
+
+def test_a_seek_goes_on_while_it_gets_batches(lab: Lab):
+    (file := lab.dir / "seeking.py").write_text(SLOW_TO_SEEK)
+    limits = "--set timeouts.load_batch_s=2 --set timeouts.stall_s=3"
+    flags = f"--groups 2 --min-groups 1 --spares 0 --seed 1 {limits}"
+    with closing(start(lab, flags, [file, lab.dir / "slow"])) as cluster:
+        cluster.train(groups=2, steps=40)
+        (lab.dir / "slow").touch()
+        cluster.send(SIGKILL, cluster.holder(1))
+        cluster.train(groups=1)
+        cluster.train(groups=2)
+        assert "in data loading" not in cluster.output()
