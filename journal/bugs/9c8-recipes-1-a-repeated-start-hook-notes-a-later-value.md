@@ -6,8 +6,8 @@ Ids: 9c8-recipes-1. Found by the independent test of the clients and connectors.
 
 **Cause.** Only the second call's changes to the model were undone.
 
-**Fix.** A callback's numbers, and its lists and dicts of numbers, stay too. A new integer 0 is kept, because it may be the rank.
+**Fix.** A callback's numbers, and its lists and dicts of numbers, stay too. A new integer 0 is kept, because it may be the rank, unless the number has moved since the first call, as a count does. A tensor stays unless the callback's start hook asks for the rank.
 
-**Test.** `test_a_callback_keeps_the_initial_value_and_learns_its_rank`.
+**Test.** `test_a_callback_keeps_the_initial_value_and_learns_its_rank`, and `test_a_callback_keeps_its_count_and_the_tensor_that_it_has_noted`.
 
-**Cost, and what stays.** An unsaved count that the hook sets to 0 still begins anew. A noted tensor is still replaced.
+**Cost, and what stays.** A callback that asks for the rank still has its tensors replaced.

@@ -4,6 +4,7 @@ import lightning.pytorch as pl
 import pytest
 import torch
 from torch.utils.data import DataLoader
+from torchmetrics import CatMetric, SumMetric
 
 from spareline.integrations import at_commit
 from spareline.integrations.lightning import SparelineStrategy
@@ -56,6 +57,20 @@ def test_a_pass_that_is_thrown_away_is_in_no_count_and_no_list(tmp_path):
     model.outputs = []
     fit(tmp_path, model, counting := Counting())
     assert (counting.batches, lengths) == (12, [6, 6])
+
+
+def test_nor_is_it_in_the_modules_counts_and_metrics(tmp_path):
+    class Counting(Model):
+        def training_step(self, *_):
+            self.batches += 1
+            self.total(2.0)
+            self.seen.update(1.0)
+            return super().training_step()
+
+    model = Counting()
+    model.batches, model.total, model.seen = 0, SumMetric(), CatMetric()
+    fit(tmp_path, model)
+    assert (model.batches, model.total.compute(), len(model.seen.compute())) == (12, 24, 12)
 
 
 def test_a_set_up_at_first_use_happens_once(tmp_path):

@@ -54,3 +54,20 @@ def test_a_number_that_only_rank_zero_sets_replaces_its_placeholder(train):
     callbacks: list[Progress] = []
     train(Progress, 4)
     assert callbacks[-1].total == 12
+
+
+def test_a_callback_keeps_its_count_and_the_tensor_that_it_has_noted(train):
+    class Noting(Hooks):
+        def on_train_start(self, _, model):
+            self.epochs, self.initial = 0, model.weight.detach().clone()
+            callbacks.append(self)
+
+        def on_train_begin(self, *_, model, **__):
+            self.on_train_start(None, model)
+
+        def begin(self, model, epoch, loss):
+            self.epochs += 1
+
+    callbacks: list[Noting] = []
+    train(Noting, 4)
+    assert (callbacks[-1].epochs, callbacks[-1].initial) == (4, 0)

@@ -219,6 +219,25 @@ def test_a_rewind_returns_a_callbacks_state_to_its_step(stub, monkeypatch, train
     assert Counting.latest == 1 + 12
 
 
+def test_a_callback_counts_no_pass_that_is_thrown_away(train):
+    class Tallying(Hooks):
+        batches = 0
+
+        def __init__(self):
+            self.tokens = torch.zeros(())
+            callbacks.append(self)
+
+        def on_step_begin(self, *_, **__):
+            self.batches += 1
+            self.tokens += 2
+
+        on_train_batch_start = on_step_begin
+
+    callbacks: list[Tallying] = []
+    train(Tallying)
+    assert (callbacks[0].batches, callbacks[0].tokens) == (12, 24)
+
+
 def test_a_group_that_is_given_a_step_writes_what_rank_zero_would_have(stub, train):
     class Writing(Hooks):
         def __init__(self):

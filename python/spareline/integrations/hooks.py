@@ -88,17 +88,22 @@ def scripts_hooks(owners: Iterable[object], *names: str) -> list[Callable[..., A
     return [it for it in hooks if not _is_frameworks(it)]
 
 
-def names_in(hook: Any, model: nn.Module | None = None) -> set[str]:
+def names_in(
+    hook: Any,
+    model: nn.Module | None = None,
+    more: Callable[[CodeType], Iterable[str]] = lambda _: (),
+) -> set[str]:
     """It follows the methods and functions that the hook names, except the frameworks' own.
 
-    An attribute or a global that is assigned to is also listed with a final "=".
+    An attribute or a global that is assigned to is also listed with a final "=". `more` may find
+    further names in each function.
     """
     kinds, left = {type(getattr(hook, "__self__", None))}, [hook]
     kinds |= set(map(type, () if model is None else model.modules()))
     names: set[str] = set()
     while left:
         if code := getattr(function := unwrap(left.pop()), "__code__", None):
-            for name in _names_in_code(code) - names:
+            for name in _names_in_code(code).union(more(code)) - names:
                 names.add(name)
                 found = [function.__globals__.get(name), *(getattr(it, name, None) for it in kinds)]
                 left += (it for it in found if isfunction(it) and not _is_frameworks(it))

@@ -7,7 +7,7 @@ from numbers import Real
 from typing import Any
 from unittest.mock import patch
 
-from torch import nn
+from torch import Tensor, nn
 from torch.utils.hooks import RemovableHandle
 
 from spareline import Run
@@ -18,9 +18,18 @@ _START_HOOKS = ("setup", "on_fit_start", "on_train_start", "on_train_begin")
 _RANKS = {"is_global_zero", "global_rank", "rank_zero_only"}
 _RANKS |= {"is_world_process_zero", "is_local_process_zero"}
 
+#: The callbacks' integers after the first call of their start hooks, by identity and name.
+Integers = dict[tuple[int, str], int]
+
+
+def integers_of(callbacks: Iterable[object]) -> Integers:
+    return {(id(vars(it)), k): v for it in callbacks for k, v in vars(it).items() if type(v) is int}
+
 
 @contextmanager
-def undoing_changes(run: Run, model: nn.Module, callbacks: Iterable[object]) -> Iterator[None]:
+def undoing_changes(
+    run: Run, model: nn.Module, callbacks: Iterable[object], first: Integers
+) -> Iterator[None]:
     """Also of the modules and of PyTorch's hooks. A callback keeps its earlier handles."""
     tables = (vars(it).get(name) for it in model.modules() for name in OF_EVERY_MODULE)
     structure = [(it, dict(it)) for it in tables if isinstance(it, dict)]
@@ -37,7 +46,7 @@ def undoing_changes(run: Run, model: nn.Module, callbacks: Iterable[object]) -> 
             remove(handle)
 
     remove = RemovableHandle.remove
-    with run.adapter.undoing_changes(), _keeping_numbers(model, callbacks):
+    with run.adapter.undoing_changes(), _keeping_numbers(model, callbacks, first):
         try:
             with patch.multiple(RemovableHandle, __init__=note, remove=remove_if_added):
                 yield
@@ -53,10 +62,13 @@ def undoing_changes(run: Run, model: nn.Module, callbacks: Iterable[object]) -> 
 
 
 @contextmanager
-def _keeping_numbers(model: nn.Module, callbacks: Iterable[object]) -> Iterator[None]:
+def _keeping_numbers(
+    model: nn.Module, callbacks: Iterable[object], first: Integers
+) -> Iterator[None]:
     """Those of the callbacks, and those in their and the modules' lists and dicts, stay.
 
-    A hook that notes an initial value would now note a later one. A new 0 may be the rank.
+    A hook that notes an initial value would now note a later one. A new 0 may be the rank, unless
+    the number has moved since the first call.
     In a callback that asks for its rank, an old 0 or -1 stands for what only rank zero sets.
     """
     items = (it for owner in (*model.modules(), *callbacks) for it in vars(owner).items())
@@ -64,6 +76,7 @@ def _keeping_numbers(model: nn.Module, callbacks: Iterable[object]) -> Iterator[
     holders = [it for it in inner if isinstance(it, dict) or (type(it) is list and _is_numeric(it))]
     before: list[Any] = [(it, copy(it)) for it in (*map(vars, callbacks), *holders)]
     ranked = {id(vars(it)) for it in callbacks if _starts_by_rank(it)}
+    noting = {id(vars(it)) for it in callbacks} - ranked
     try:
         yield
     finally:
@@ -73,8 +86,11 @@ def _keeping_numbers(model: nn.Module, callbacks: Iterable[object]) -> Iterator[
                 continue
             for key, value in old.items():
                 is_rank = type(now := holder.get(key)) is int and now == 0
+                is_rank &= type(value) is not int or first.get((id(holder), key), value) == value
                 is_unset = id(holder) in ranked and type(value) in (int, float) and value in (0, -1)
-                if now is not value and _is_numeric(value) and not (is_rank or is_unset):
+                is_noted = type(value) is type(now) is Tensor and id(holder) in noting
+                is_kept = is_noted or (_is_numeric(value) and not (is_rank or is_unset))
+                if is_kept and now is not value:
                     holder[key] = value
 
 

@@ -43,9 +43,10 @@ from spareline.integrations.huggingface.evaluation import SharedLoss
 from spareline.integrations.inputs import Inputs
 from spareline.integrations.kept_files import keeping_files
 from spareline.integrations.records import Records
-from spareline.integrations.repeats import undoing_changes
+from spareline.integrations.repeats import integers_of, undoing_changes
 from spareline.integrations.start import Start
 from spareline.integrations.step_ends import StepEnds
+from spareline.integrations.tallies import Tallies
 from spareline.state.extras import Counters
 
 _MAY_RUN_AT_COMMIT = ("on_step_end", "on_epoch_end", "on_epoch_begin")
@@ -101,7 +102,9 @@ class Loop:
             check_marked_hooks(callback, _MAY_RUN_AT_COMMIT)
         self._committers = [each for each in callbacks if _has_commit_hook(each)]
         self._observers = [each for each in callbacks if not _has_commit_hook(each)]
+        self._first_integers = integers_of(callbacks)
         self._step_ends = StepEnds(callbacks, "on_step_end")
+        self._tallies = Tallies([trainer, *self._observers], [*_IN_A_PASS, "on_substep_end"])
         #: Totals over the whole run. They are part of its state, so a spare has them too.
         self._totals = Counters(step=0, loss=0.0, flos=0.0, tokens=0)
         self._learning_rate: float | None = None
@@ -269,16 +272,18 @@ class Loop:
         self._trainer.control.should_training_stop = step == self._stops_at
         self._checks.accept_changes()
         self._trainer.accelerator.sync_gradients = len(batches) == 1
+        self._tallies.begin_pass()
         self._call("on_step_begin")
         self._checks.check("on_step_begin")
 
         loss, items, stats = self._compute_gradient(batches)
         self._inputs.check()
+        take_back = self._tallies.end_pass()
         with self._inputs.loading():
             commit = run.step(loss, divide_by=items, stats=stats)
         if commit is None:
-            return
-        if self.records.catch_up(commit.log_step):
+            take_back()
+        elif self.records.catch_up(commit.log_step):
             self._observe(commit)
 
     def stop_if_asked(self) -> None:
@@ -507,10 +512,11 @@ class Loop:
         if self._began_as_main or not callbacks:
             return
         are_known = all(type(it).__module__.startswith("transformers.") for it in callbacks)
+        undoing = undoing_changes(self.run, self._model, callbacks, self._first_integers)
         with (
             self.run.evaluating(),
             self._inputs.loading(),
-            nullcontext() if are_known else undoing_changes(self.run, self._model, callbacks),
+            nullcontext() if are_known else undoing,
             keeping_files(self._trainer.model) as call,
             replaced(self, "_hook_saves", False),
             # The other ranks are not there to gather the weights.

@@ -26,6 +26,7 @@ from lightning.pytorch.callbacks import (
 from lightning.pytorch.loggers.utilities import _log_hyperparams
 from lightning.pytorch.trainer import call as hook_calls
 from torch import Tensor
+from torchmetrics import Metric
 
 from spareline import Commit, Run, SparelineError
 from spareline.data.microbatches import Place, by_place
@@ -56,6 +57,7 @@ from spareline.integrations.lightning.validation import SharedValidation
 from spareline.integrations.records import Records
 from spareline.integrations.start import Start
 from spareline.integrations.step_ends import StepEnds, needs_pass
+from spareline.integrations.tallies import Tallies
 from spareline.state.extras import Counters
 
 _MAY_RUN_AT_COMMIT = ("on_train_batch_end", "on_train_epoch_end", "on_train_epoch_start")
@@ -170,6 +172,9 @@ class Loop:
             check_marked_hooks(owner, _MAY_RUN_AT_COMMIT)
         exclude_metrics(self._module)
         self._observers = [each for each in trainer.callbacks if not _has_commit_hook(each)]
+        metrics = (it for it in self._module.modules() if isinstance(it, Metric))
+        counting = *_IN_A_PASS, "on_train_batch_end"
+        self._tallies = Tallies([self._module, *self._observers], counting, metrics)
         state: dict[str, Any] = {"progress": self._progress}
         for index, config in enumerate(trainer.lr_scheduler_configs):
             state[f"lr_scheduler[{index}]"] = config.scheduler
@@ -487,8 +492,11 @@ class Loop:
             raise _skipped_batch()
         # Lightning has divided each loss by the usual number.
         loss, share = torch.stack(self._losses).sum(), self._microbatches / self._data.accumulation
+        take_back = self._tallies.end_pass()
         with self._inputs.loading():
             commit = self.run.step(loss, divide_by=share, stats=self._logs.end_pass())
+        if commit is None:
+            take_back()
         if commit is None or not self.records.catch_up(commit.log_step):
             raise _NothingToObserve
         self._position.before_update(commit.step)
@@ -550,6 +558,7 @@ class Loop:
             callback._last_global_step_saved = step - 1
         self._checks.accept_changes()
         self._losses, self._microbatches = [], len(batches)
+        self._tallies.begin_pass()
         try:
             with self._after_commit, self.records.observing(), closing(by_place(batches)) as placed:
                 with self._counts.in_pass():
