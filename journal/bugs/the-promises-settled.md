@@ -39,7 +39,7 @@ This page says what became of each. It comes from reading, and no test was run f
 | C28 | A wrong sign commits | Open, narrowed | [A sample catches it](9c8-K16-a-check-misses-a-wrong-sign.md). Between samples: [a failed attempt and a proof](faulty-arithmetic-that-stays.md). |
 | C29 | SIGTERM can redo an exchange, and a drain costs a group a step | Open | [A bound for the drain](9c8-K60-passes-that-leave-no-room.md). No attempt yet for [steps of over 24 s](../returns-beside-the-pass.md). |
 | C30 | Workers that start first can exit | Open | [Only if the new leader had not noted the stop](9c8-K57-workers-that-start-first.md). |
-| C31 | SIGTERM gives up a needed disk after ten seconds | Open | [The reason](../check-then-commit.md). No attempt yet to follow the grace period. |
+| C31 | SIGTERM gives up a needed disk after ten seconds | Fixed | [It follows `notice_s`](9c8-C31-a-sigterm-gives-up-a-disk-too-soon.md). |
 | C32 | Where a checkpoint's two copies are | Reworded | [A lone worker now saves through the store](9c8-K70-a-run-trains-on-without-a-checkpoint.md). |
 | C33 | `--from-store` refuses the changes that it was advised for | Reworded | The advice names the flag and the check. |
 | C34 | The guarantee left out `stored_sums = "off"` | Reworded | It names that value. |
@@ -69,7 +69,7 @@ This page says what became of each. It comes from reading, and no test was run f
 | W17 | An export can have abandoned weights | Open, narrowed | [`rewind` fails until the store knows](9c8-K25-a-rewind-exits-0-before-the-store-knows.md). |
 | W18 | Work after a step can run twice or be lost | Open, narrowed | [A loss fails the job](9c8-K7-a-late-owner-never-wakes.md). [Proof for twice](faulty-arithmetic-that-stays.md#code-after-a-step-runs-twice-at-once-k98). [An evaluation gets three tries](../sharing-an-evaluation.md), and meters still begin anew. |
 | W19 | Faults left samples untrained, and change the weights | Restored in part | [Epochs are made up](a-fault-leaves-the-last-samples-untrained.md). Rare skips of sound batches are open. The default batch is still elastic. |
-| W20 | Rot, a clone or a SIGTERM could lose confirmed data | Restored in part | [Rot is found](9c8-K11-the-scrub-reads-the-page-cache.md). [A resting run's clone](9c8-K10-a-clone-deletes-the-originals-checkpoints.md) and C31 are open. |
+| W20 | Rot, a clone or a SIGTERM could lose confirmed data | Restored in part | [Rot is found](9c8-K11-the-scrub-reads-the-page-cache.md). [A resting run's clone](9c8-K10-a-clone-deletes-the-originals-checkpoints.md) is open. |
 | W21 | A resync can stall the other groups | Open | [The transfer on GPUs is by design](../rejoining-in-one-round.md). No attempt yet to predict a slow one. |
 | W22 | The full scale is only projected | Open | [Scripted workers have run it](../the-real-shape.md). No attempt yet on two GPUs or a cloud's store. |
 | W23 | A Slurm job fails with its batch node | Open | [A requeue failed, and a dependent job is the remedy](../keeping-a-machine-out.md). No attempt yet for the shared file system. |

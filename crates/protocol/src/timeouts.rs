@@ -149,8 +149,8 @@ impl Timeouts {
     pub const RESTORE_WAIT: Duration = Duration::from_secs(1);
     /// A new host is refused if another host of its name still sends heartbeats after this long.
     pub const DUPLICATE_NAME: Duration = Duration::from_secs(8);
-    /// How long a host that has had a SIGTERM is kept for the sake of its disk.
-    pub const SIGTERM_WAIT_MAX: Duration = Duration::from_secs(10);
+    /// A host that has had a SIGTERM is kept at least this long if its disk is needed.
+    pub const SIGTERM_DISK_WAIT: Duration = Duration::from_secs(10);
     /// How long a slot is kept for a process that starts over in order to fit it.
     pub const RESTART_WAIT_MAX: Duration = Duration::from_secs(60);
     /// How much longer than the votes a commit waits for a stripe that no disk has yet. It does not grow

@@ -256,6 +256,27 @@ fn the_last_copy_of_a_shard_leaves_only_by_force_or_after_a_sigterm() {
     }
 }
 
+#[test]
+fn a_disk_that_is_needed_stays_for_most_of_the_notice_after_a_sigterm() {
+    let mut shape = Shape { determinism: Determinism::Never, ..Shape::plain(4, 1) };
+    (shape.spec.checkpoint_every_steps, shape.spec.min_groups) = (1000, 1);
+    (shape.spec.stored_sums, shape.spec.timeouts.notice) = (StoredSumsMode::Trailing, SECOND * 120);
+    let mut world = World::new(shape, 1, Detail::Log);
+    train(&mut world, 3);
+    world.command(Command::Save);
+    train(&mut world, 4);
+    let leavers = shard_holders(&world, world.run_state().unwrap().replay_start());
+    world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), FOR_GOOD));
+    leavers.iter().for_each(|&node| world.inflict(Fault::Terminate(node), Duration::ZERO));
+    let mut dismissed_after = |seconds| {
+        world.run_for(SECOND * seconds).unwrap();
+        let hosts = world.run_state().unwrap().assignments().hosts();
+        hosts.filter(|(_, it)| it.role == Role::Dismissed).count()
+    };
+    assert!(dismissed_after(110) < 2);
+    assert_eq!(dismissed_after(9), 2);
+}
+
 /// Two hosts that had had a SIGTERM were once dismissed in the pause before a restore, which then
 /// went back to step 0 for want of their shards.
 #[test]

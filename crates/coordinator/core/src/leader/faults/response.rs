@@ -108,7 +108,7 @@ pub(crate) fn release_before_kill(view: View, membership: &mut Membership) {
     let step = view.timing().step.get();
     // A replacement gets a whole step before the disk counts.
     let is_due = |waited: Duration| {
-        let for_disk = Timeouts::SIGTERM_WAIT_MAX * u32::from(waited > step);
+        let for_disk = Timeouts::SIGTERM_DISK_WAIT * u32::from(waited > step);
         waited + step * 5 / 4 + for_disk > view.timeouts().notice
     };
     for host in view.signalled().filter(|&it| view.is_leaving(it)) {

@@ -5,12 +5,18 @@
 //! needless. A machine that must go now goes anyway, and the status says what it took along. But
 //! the checkpoint that is being loaded is the run's state, and no host takes that away.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use spareline_protocol::{HostId, NeedsGroup, Now, Refusal, Step, Timeouts};
 
 use super::leavers::{DiskUse, Leavers};
 use crate::leader::{Presence, View, context::Context};
+
+/// A host that has had a SIGTERM gives up its disk this long before the scheduler would kill it.
+const TIME_TO_EXIT: Duration = Duration::from_secs(5);
 
 impl Leavers {
     /// Those of `leavers` that may be dismissed now. It asks for a save if the others need one.
@@ -48,10 +54,13 @@ impl Leavers {
             cx.storage.checkpoints.request_save_from(run_state.replay_start().next());
         }
         let must_go = |host: &HostId| {
-            let has_waited = |(since, _): &(Now, _)| now >= *since + Timeouts::SIGTERM_WAIT_MAX;
+            let session = view.session(*host);
+            let killed_at = session.staying_at + view.timeouts().notice;
+            let has_waited = |(since, _): &(Now, _)| {
+                now >= *since + Timeouts::SIGTERM_DISK_WAIT && now + TIME_TO_EXIT >= killed_at
+            };
             run_state.assignments().host(*host).is_forced_out
-                || view.session(*host).report.leaving
-                    && self.waiting.get(host).is_some_and(has_waited)
+                || session.report.leaving && self.waiting.get(host).is_some_and(has_waited)
         };
         let forced: BTreeSet<_> = leavers.iter().copied().filter(must_go).collect();
         let free = leavers.iter().filter(|&it| forced.contains(it) || !needs.contains_key(it));
