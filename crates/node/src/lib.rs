@@ -16,6 +16,7 @@ pub mod hooks;
 mod launch_time;
 pub mod local;
 mod ownership;
+mod reports;
 mod signals;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -30,6 +31,7 @@ pub use ownership::{
     existing_path, make_folder, own_folder, pinned_folder, private_folder, read_checked,
     remake_folder,
 };
+pub use reports::report_to_launcher;
 pub use signals::{StopSignal, StopSignals};
 
 /// How many files and sockets this process may have open, if there is a limit.

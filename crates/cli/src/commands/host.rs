@@ -108,7 +108,8 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     match spareline_workload::train(options, workload)? {
         Ending::Stopped(step) | Ending::Finished(step) => {
             tracing::info!(%step, "the run has stopped");
-            crate::machine::report_finished();
+            // It has no code after its loop, so its group is of no interest.
+            spareline_node::report_to_launcher("finished", 0);
         }
         Ending::Drained => tracing::info!("this host has left the run"),
         Ending::Failed(refusal) => return Err(refusal.into()),

@@ -245,6 +245,9 @@ async fn supervise(
             status = polled;
         }
         follow_rest(&mut at_rest, &status);
+        // Hosts may have heard a leader that this launcher has not, and one that dies cannot say so.
+        let has_died = !is_draining && !status.current && exits.iter().any(|it| !it.1.success());
+        at_rest.take_if(|it| has_died || machine.committed > it.step);
         if is_draining && is_news {
             deadline.check(Instant::now(), &status)?;
         }

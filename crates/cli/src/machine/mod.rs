@@ -33,7 +33,6 @@ pub use self::{
     health::HealthCheck,
     mirror::{FileCopy, Mirror},
     process::{Node, TICK},
-    report::report_finished,
     terminal::without_numbers,
 };
 use self::{
@@ -60,6 +59,8 @@ pub struct Machine {
     told_of_start_at: Option<Instant>,
     /// The run's step when its data was last known to be away.
     outage_at: Option<Step>,
+    /// The last step that a host which has ended knew to be committed.
+    pub committed: Step,
 }
 
 impl Machine {
@@ -74,6 +75,7 @@ impl Machine {
             ending: Ending::default(),
             told_of_start_at: None,
             outage_at: None,
+            committed: Step(0),
         }
     }
 
@@ -137,6 +139,7 @@ impl Machine {
                             error,
                         );
                     }
+                    Report::Committed(step) => self.committed = self.committed.max(step),
                     Report::Evaluated(block) => {
                         self.leader.send(Command::ScriptEvaluated { block })
                     }

@@ -1,13 +1,6 @@
 //! What a host tells its launcher: one line of JSON for each event, from `spareline/launcher.py`.
 
-use std::{
-    env,
-    ffi::OsString,
-    fs::{File, read_link},
-    io::Write,
-    os::unix::process::ExitStatusExt,
-    process::ExitStatus,
-};
+use std::{os::unix::process::ExitStatusExt, process::ExitStatus};
 
 use rustix::process::Signal;
 use serde::Deserialize;
@@ -49,6 +42,8 @@ pub enum Report {
     Finished(GroupId),
     /// It has handed over its slot or given it up on purpose, and the run goes on without it.
     Released,
+    /// It is ending, and this is the last step that it knows to be committed.
+    Committed(Step),
     /// It has had a SIGTERM, and asks to be released.
     Sigterm,
     /// It has heard of the run's end.
@@ -108,19 +103,6 @@ impl Exception {
             Some(_) => error,
             None => Self { during: Some(ScriptActivity::GaveUp(step)), block, ..error },
         }
-    }
-}
-
-/// For a simulated host under a launcher. It has no code after its loop, so its group is of no
-/// interest.
-pub fn report_finished() {
-    let open = |path| File::options().create(true).append(true).open(path).ok();
-    let is_ours = |path: &OsString| {
-        read_link(path).is_ok_and(|it| it.to_string_lossy().starts_with("/memfd:spareline-reports"))
-    };
-    let in_memory = env::var_os("SPARELINE_REPORTS_IN_MEMORY").filter(is_ours);
-    if let Some(mut file) = in_memory.or_else(|| env::var_os("SPARELINE_REPORTS")).and_then(open) {
-        let _ = file.write_all(b"{\"finished\":0}\n");
     }
 }
 

@@ -7,8 +7,12 @@ use std::{
     path::Path,
 };
 
-use rustix::fs::{CWD, Mode, OFlags, mkfifoat, open};
+use rustix::{
+    fs::{CWD, Mode, OFlags, mkfifoat, open},
+    process::Signal,
+};
 use spareline_coordinator::status::{Condition, State, Status};
+use spareline_protocol::Timeouts;
 
 use crate::{
     cluster::{COORDINATORS, Cluster},
@@ -141,4 +145,27 @@ fn a_machine_that_is_cordoned_and_drained_gets_no_slot_when_it_starts_again() {
     assert!(status.hint.unwrap().contains("slots without one: 1"));
     cluster.run("uncordon m");
     cluster.until_whole();
+}
+
+#[test]
+fn a_launcher_that_has_missed_the_end_of_a_hold_does_not_call_the_run_saved() {
+    let mut cluster = Cluster::new();
+    let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    fs::write(cluster.path("run.toml"), config.replace("every_steps = 20", "every_steps = 0"))
+        .unwrap();
+    cluster.start(&COORDINATORS);
+    cluster.run("init");
+    cluster.launch("m", &["--hosts", "3"]);
+    cluster.until_whole();
+    cluster.run("hold --wait");
+    cluster.run("checkpoint save");
+    // Nothing shows the launcher's poll. If that is later still, the test only proves less.
+    std::thread::sleep(Timeouts::launcher_poll(3) * 2);
+    cluster.signal("m", Signal::STOP);
+    cluster.run("resume");
+    cluster.until_whole();
+    cluster.kill(&COORDINATORS);
+    cluster.signal("m", Signal::TERM);
+    cluster.signal("m", Signal::CONT);
+    assert_eq!(cluster.exit_code("m"), Some(1));
 }

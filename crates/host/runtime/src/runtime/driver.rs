@@ -222,7 +222,10 @@ impl Driver {
             Effect::End(Ending::Failed(why)) if self.context.hooks.is_on() => {
                 tracing::error!(cause = why.cause, "this host has no more work");
             }
-            Effect::End(ending) => self.task_queue.end(ending),
+            Effect::End(ending) => {
+                spareline_node::report_to_launcher("committed", self.machine.last_committed().0);
+                self.task_queue.end(ending);
+            }
             Effect::ShowStacks => self.context.diagnostics.show_stacks(self.local.clone()),
             Effect::Abort => self.context.diagnostics.abort(),
         }
