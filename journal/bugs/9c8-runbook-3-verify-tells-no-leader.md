@@ -10,4 +10,4 @@
 
 **Test.** `a_copy_in_the_store_that_verify_finds_damaged_is_made_again` in `crates/cli/tests/by_hand/runbook.rs`.
 
-**Cost and limits.** A new command in the protocol and the log. Damage that nobody has read is still confirmed, and `verify --store` tells no run.
+**Cost and limits.** A new command in the protocol and the log. `verify --store` tells no run. Damage that nobody has read has [a fix of its own](a-command-confirms-an-unread-copy.md).

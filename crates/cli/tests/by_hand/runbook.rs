@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use spareline_coordinator::status::State;
+use spareline_coordinator::status::{State, Status};
 
 use crate::{
     cluster::{COORDINATORS, Cluster},
@@ -41,19 +41,62 @@ fn a_file_means_the_run_that_it_has_begun_even_if_only_the_store_answers() {
     assert!(cluster.run("checkpoint verify").contains(&run));
 }
 
-#[test]
-fn a_copy_in_the_store_that_verify_finds_damaged_is_made_again() {
-    let mut cluster = begun("");
-    cluster.start(&HOSTS);
-    hold_and_save(&cluster);
-    let status = cluster.until("it is held", |status| status.current);
-    let folder = format!("store/{}/step-{:012}", status.run_id.unwrap(), status.step.0);
+/// Flips a bit in the store's copy of the checkpoint of this status's step.
+fn damage(cluster: &Cluster, status: &Status) {
+    let folder = format!("store/{}/step-{:012}", status.run_id.as_ref().unwrap(), status.step.0);
     let mut files = fs::read_dir(cluster.path(&folder)).unwrap().map(|it| it.unwrap().path());
     let file = files.find(|it| it.extension().is_some_and(|it| it == "safetensors")).unwrap();
     let mut bytes = fs::read(&file).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
     fs::write(&file, bytes).unwrap();
+}
 
+#[test]
+fn a_save_a_pin_and_a_stop_repair_a_copy_in_the_store_that_nobody_has_read() {
+    let mut cluster = begun("");
+    cluster.start(&HOSTS);
+    hold_and_save(&cluster);
+    let held = cluster.until("it is held", |status| status.current);
+    let is_sound = || cluster.try_run("checkpoint verify --store store").status.success();
+    damage(&cluster, &held);
+    cluster.run("checkpoint save --durable");
+    assert!(is_sound());
+    damage(&cluster, &held);
+    cluster.run(&format!("checkpoint pin {}", held.step));
+    eventually("the pin is uploaded again", || is_sound().then_some(()));
+    cluster.run("checkpoint save --durable");
+    damage(&cluster, &held);
+    cluster.run("stop --wait");
+    assert!(is_sound());
+
+    cluster.until("no host is left", |status| status.current && status.host_counts.live() == 0);
+    cluster.run("checkpoint save --durable");
+    damage(&cluster, &held);
+    assert_eq!(cluster.try_run("checkpoint save --durable").status.code(), Some(1));
+}
+
+#[test]
+fn a_pin_of_a_damaged_checkpoint_that_only_the_store_has_fails() {
+    let mut cluster = begun("--set keep_last_checkpoints=9");
+    cluster.start(&HOSTS);
+    hold_and_save(&cluster);
+    let old = cluster.until("it is held", |status| status.current);
+    for _ in 0..3 {
+        cluster.run("resume");
+        hold_and_save(&cluster);
+    }
+    let pin = format!("checkpoint pin {}", old.step);
+    cluster.run(&pin);
+    damage(&cluster, &old);
+    assert_eq!(cluster.try_run(&pin).status.code(), Some(1));
+}
+
+#[test]
+fn a_copy_in_the_store_that_verify_finds_damaged_is_made_again() {
+    let mut cluster = begun("");
+    cluster.start(&HOSTS);
+    hold_and_save(&cluster);
+    damage(&cluster, &cluster.until("it is held", |status| status.current));
     assert_eq!(cluster.try_run("checkpoint verify").status.code(), Some(1));
     cluster.run("checkpoint save --durable");
     cluster.run("checkpoint verify --store store");

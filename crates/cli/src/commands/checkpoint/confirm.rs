@@ -1,16 +1,11 @@
 //! Looks at the store for a run that has no live host, and so can only repeat what its log lists.
 
-use std::time::Duration;
-
 use anyhow::bail;
 use spareline_coordinator::status::{Condition, Status};
 use spareline_protocol::RunId;
-use spareline_store::{Store, StoreError};
-use tokio::time::timeout;
+use spareline_store::{RateLimit, Store, StoreError};
 
 use crate::options::Cluster;
-
-const LOOK_MAX: Duration = Duration::from_secs(60);
 
 /// The status must list the hosts.
 pub fn has_no_live_host(status: &Status) -> bool {
@@ -23,29 +18,35 @@ pub fn may_be_unchecked(before: &Status, after: &Status) -> bool {
     has_no_live_host(before) || after.checkpoints.is_store_unchecked || after.term != before.term
 }
 
-/// Fails unless this process finds the status's newest checkpoint in the store.
+/// Fails unless this process can read all of the status's newest checkpoint in the store.
 pub async fn confirm_store(cluster: &Cluster, status: &Status) -> anyhow::Result<()> {
     let in_file = cluster.resolve()?.run.and_then(|spec| spec.store);
-    look(in_file.or(status.checkpoints.store_location.clone()), status).await
+    look(in_file.or(status.checkpoints.store_location.clone()), status, true).await
 }
 
-/// The same for a launcher, which finds the store where its hosts do.
+/// The same for a launcher, which finds the store where its hosts do. It compares only sizes, because
+/// every machine has one.
 pub async fn confirm_hosts_store(status: &Status) -> anyhow::Result<()> {
-    look(status.checkpoints.store_location.clone(), status).await
+    look(status.checkpoints.store_location.clone(), status, false).await
 }
 
-async fn look(location: Option<String>, status: &Status) -> anyhow::Result<()> {
+async fn look(location: Option<String>, status: &Status, reads: bool) -> anyhow::Result<()> {
     let run = status.run_id.as_deref().and_then(|id| u64::from_str_radix(id, 16).ok());
     let step = status.checkpoints.store.and_then(|tier| tier.step);
     let (Some(location), Some(run), Some(step)) = (location, run.map(RunId), step) else {
         return Ok(());
     };
     let look = async {
-        let store = Store::open(&location).map_err(|why| StoreError::Unavailable(why.cause))?;
-        store.check_shards(&store.manifest(run, step).await?).await
+        let store = Store::open_unless_silent(&location).await;
+        let store = store.map_err(|why| StoreError::Unavailable(why.cause))?;
+        let manifest = store.unless_silent(store.manifest(run, step)).await?;
+        store.unless_silent(store.check_shards(&manifest)).await?;
+        for shard in manifest.shards.iter().filter(|_| reads) {
+            store.unless_silent(store.scrub(run, shard, &RateLimit::unlimited())).await?;
+        }
+        Ok(())
     };
-    let silent = |_| Err(StoreError::Unavailable("it does not answer".into()));
-    match timeout(LOOK_MAX, look).await.unwrap_or_else(silent) {
+    match look.await {
         Ok(()) => {}
         // A store that has been deleted cannot be told from one that is not mounted here.
         Err(StoreError::Unavailable(why)) => bail!(

@@ -11,6 +11,7 @@ use crate::run_state::{CatalogEntry, Checkpoint, Tier};
 impl CheckpointManager {
     /// Has hosts look for the store's newest checkpoint, for the pinned ones that could be uploaded
     /// again, and for those that an outage has left in doubt. Only those that they find count as durable.
+    /// They read all of one that has the present state, since no later save will replace that.
     pub fn confirm_store(&mut self, cluster: &ClusterView) {
         let newest = cluster.catalog.newest_in(Tier::Store);
         let pinned = cluster.catalog.in_tier(Tier::Disks).filter(|it| it.is_pinned);
@@ -18,6 +19,10 @@ impl CheckpointManager {
             .extend(pinned.filter(|it| it.is_durable()).map(|it| it.step).chain(newest));
         let unanswered = cluster.catalog.in_tier(Tier::Store).filter(|it| it.is_unanswered);
         self.unconfirmed.extend(unanswered.map(|it| it.step));
+        let is_present = |it: &&Checkpoint| cluster.rewinds.resumes_at(it.step) == cluster.position;
+        for checkpoint in cluster.catalog.restorable().filter(is_present) {
+            self.read_back(cluster, checkpoint.step);
+        }
         self.is_store_unchecked = false;
         // An answer that is on its way may be older than the question.
         self.jobs.cancel(|_, job| matches!(job, Job::Confirm(_)));
@@ -25,7 +30,7 @@ impl CheckpointManager {
 
     /// Whether the catalog may still list a checkpoint as durable that hosts do not find.
     pub fn is_confirming(&self) -> bool {
-        !self.unconfirmed.is_empty() || self.proposals.is_doubting()
+        !self.unconfirmed.is_empty() || !self.unread.is_empty() || self.proposals.is_doubting()
     }
 
     /// Call this when a stop ends before it has begun to save.
@@ -65,8 +70,11 @@ impl CheckpointManager {
                 .filter(|it| it.is_durable() || it.in_store && it.is_unanswered)
         };
         // A stop must not wait for hosts that are gone.
-        if !self.unconfirmed.is_empty() && cluster.living().next().is_none() {
+        if !(self.unconfirmed.is_empty() && self.unread.is_empty())
+            && cluster.living().next().is_none()
+        {
             self.unconfirmed.clear();
+            self.unread.clear();
             self.is_store_unchecked = true;
         }
         self.unconfirmed.retain(|step| stored(step).is_some());
@@ -77,10 +85,14 @@ impl CheckpointManager {
             let job = Job::Confirm(Box::new(manifest(cluster, checkpoint)));
             self.assign_store_job(now, cluster, job);
         }
+        self.advance_reads(now, cluster);
     }
 
     pub(super) fn on_confirmed(&mut self, cluster: &ClusterView, step: Step, outcome: &Outcome) {
         self.unconfirmed.remove(&step);
+        if *outcome != Outcome::Done {
+            self.unread.retain(|it, _| it.id.step != step);
+        }
         let is_unseen = |it: &Checkpoint| it.unseen_in.contains(&Tier::Store) || it.is_unanswered;
         if *outcome == Outcome::Done && cluster.catalog.get(step).is_some_and(is_unseen) {
             self.proposals.add(CatalogEntry::Seen { step, tier: Tier::Store });
@@ -112,8 +124,13 @@ impl CheckpointManager {
 
     /// Call this once when a stop begins to save. A write that was delayed may have put a retired
     /// checkpoint's manifest back, and a run that has stopped sweeps no more.
-    pub fn begin_stop(&mut self, cluster: &ClusterView) {
+    ///
+    /// A stop that `has_time` also reads the pins that the disks could still repair.
+    pub fn begin_stop(&mut self, cluster: &ClusterView, has_time: bool) {
         self.confirm_store(cluster);
+        for pin in cluster.catalog.in_tier(Tier::Disks).filter(|it| has_time && it.is_pinned) {
+            self.read_back(cluster, pin.step);
+        }
         self.swept.clear();
     }
 

@@ -113,6 +113,7 @@ impl CheckpointManager {
             }
             let is_in_use = is_pinned
                 || checkpoint.awaits_look()
+                || self.is_being_read(step)
                 || self.may_be_lost_pin(cluster, checkpoint)
                 || self.candidate() == Some(step)
                 || self.upload.as_ref().is_some_and(|upload| upload.step == step);

@@ -7,6 +7,7 @@
 mod absences;
 mod cluster_view;
 mod confirmation;
+mod confirming_reads;
 mod deadline;
 mod departures;
 mod inventories;
@@ -36,7 +37,8 @@ use std::{
 };
 
 use spareline_protocol::{
-    CheckpointCommand, HostId, Inventory, Job, Now, Outcome, RestoreId, ShardId, Step, StorageTask,
+    CheckpointCommand, HostId, Inventory, Job, Now, Outcome, RestoreId, Shard, ShardId, Step,
+    StorageTask,
 };
 
 pub use self::{
@@ -108,6 +110,8 @@ pub struct CheckpointManager {
     swept: Vec<Step>,
     /// The durable checkpoints that a host has yet to look for in the store.
     unconfirmed: BTreeSet<Step>,
+    /// The shards that hosts have yet to read there for a command, each with whether a read has failed.
+    unread: BTreeMap<Shard, bool>,
     is_store_unchecked: bool,
     progress: SaveProgress,
     /// Steps for which the store has a checkpoint that the log does not know.
@@ -179,6 +183,7 @@ impl CheckpointManager {
             store: StoreHealth::default(),
             swept: Vec::new(),
             unconfirmed: BTreeSet::new(),
+            unread: BTreeMap::new(),
             is_store_unchecked: false,
             progress: SaveProgress::default(),
             occupied: BTreeSet::new(),
@@ -434,6 +439,7 @@ impl CheckpointManager {
                 self.store.avoid(now, host);
             }
             self.upload.iter_mut().for_each(|it| it.is_scrubs_turn = false);
+            self.on_read(now, cluster, shard, &outcome);
             return self.on_scrubbed(now, shard, &outcome);
         }
         let is_sought = matches!(&job, Job::Confirm(it) if !self.unconfirmed.contains(&it.step));

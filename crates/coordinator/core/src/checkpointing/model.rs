@@ -204,7 +204,8 @@ impl ModelShardStore {
             Job::Confirm(manifest)
                 if store.manifests.contains(&manifest.step)
                     && !store.has_other_than(manifest.step, &[manifest.id()])
-                    && manifest.shards.iter().all(|s| store.shards.contains(s)) =>
+                    && (manifest.shards.iter())
+                        .all(|s| store.shards.contains(s) || store.damaged.contains(s)) =>
             {
                 Outcome::Done
             }

@@ -185,6 +185,11 @@ impl SaveProgress {
         is_further
     }
 
+    /// A shard has been read back for a command, which happens once for each.
+    pub fn note_read(&mut self, now: Now) {
+        (self.at, self.shards) = (now, self.shards + 1);
+    }
+
     pub fn forget(&mut self, tier: Tier, step: Step) {
         self.uploaded_bytes.retain(|it, _| it.step != step);
         self.furthest.entry(tier).or_default().remove(&step);

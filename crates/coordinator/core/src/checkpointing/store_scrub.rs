@@ -5,7 +5,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
-use spareline_protocol::{Job, Now, Outcome, Shard};
+use spareline_protocol::{Job, Now, Outcome, Shard, Step};
 
 use super::{
     CheckpointManager, ClusterView,
@@ -41,7 +41,7 @@ impl CheckpointManager {
                 || it.trouble.is_some() && it.steps != newest
         };
         if self.scrub.take_if(is_outdated).is_some() {
-            self.cancel_scrub_jobs();
+            self.cancel_scrub_jobs(false);
         }
         if backlog == 0 {
             return;
@@ -62,9 +62,8 @@ impl CheckpointManager {
             scrub.unread.extend(shards.map(|placed| placed.shard));
             scrub.unread.retain(|it| newest.contains(&it.id.step) && !fresh.contains(&it.id.step));
             scrub.steps = newest.to_vec();
-            self.jobs.cancel(
-                |_, job| matches!(job, Job::Scrub { shard, .. } if !scrub.unread.contains(shard)),
-            );
+            let is_wanted = |it: &Shard| scrub.unread.contains(it) || self.unread.contains_key(it);
+            self.jobs.cancel(|_, job| matches!(job, Job::Scrub { shard, .. } if !is_wanted(shard)));
         }
         scrub.is_urgent = backlog >= BACKLOG_MAX && scrub.trouble.is_none();
         scrub.is_long = now > scrub.began + STOP_WAITS_FOR;
@@ -124,6 +123,11 @@ impl CheckpointManager {
             let newest = scrub.steps.last().and_then(|&step| cluster.catalog.get(step));
             waiting.truncate(newest.map_or(1, |it| it.shards.len().div_ceil(WAVES)));
         }
+        self.assign_reads(now, cluster, waiting);
+    }
+
+    /// Has hosts read as many of these shards as the store's bandwidth allows.
+    pub(super) fn assign_reads(&mut self, now: Now, cluster: &ClusterView, waiting: Vec<Shard>) {
         let (count, bytes_per_s) = self.jobs.allowance(cluster, &waiting);
         for shard in waiting.into_iter().take(count) {
             if let Some(host) = self.reader_of(now, cluster, shard.id) {
@@ -132,12 +136,19 @@ impl CheckpointManager {
         }
     }
 
-    pub(super) fn cancel_scrub_jobs(&mut self) {
-        self.jobs.cancel(|_, job| matches!(job, Job::Scrub { .. }));
+    /// The reads that a command waits for go on, unless a stop needs the bandwidth.
+    pub(super) fn cancel_scrub_jobs(&mut self, is_for_stop: bool) {
+        let is_spared = |shard| !is_for_stop && self.unread.contains_key(&shard);
+        self.jobs.cancel(|_, job| matches!(job, Job::Scrub { shard, .. } if !is_spared(*shard)));
+    }
+
+    pub(super) fn report_damage(&mut self, now: Now, step: Step, why: &str) {
+        self.report(now, format!("the store's copy of checkpoint {step} is damaged: {why}"));
     }
 
     pub(super) fn on_scrubbed(&mut self, now: Now, shard: &Shard, outcome: &Outcome) {
-        let (Some(scrub), step) = (&mut self.scrub, shard.id.step) else { return };
+        let scrub = self.scrub.as_mut().filter(|it| it.unread.contains(shard));
+        let (Some(scrub), step) = (scrub, shard.id.step) else { return };
         scrub.trouble.take_if(|it| it.0 == *shard);
         match outcome {
             Outcome::Done => _ = scrub.unread.remove(shard),
@@ -146,10 +157,7 @@ impl CheckpointManager {
             Outcome::Missing(why) | Outcome::Damaged(why) => {
                 self.progress.forget(Tier::Store, step);
                 self.proposals.add(CatalogEntry::Incomplete { step });
-                self.report(
-                    now,
-                    format!("the store's copy of checkpoint {step} is damaged: {why}"),
-                );
+                self.report_damage(now, step, why);
             }
             Outcome::StoreFailed(why) | Outcome::Failed(why) => {
                 let warning = format!(

@@ -89,7 +89,7 @@ impl CheckpointManager {
     fn assign_uploads(&mut self, now: Now, cluster: &ClusterView) {
         let Some(checkpoint) = self.choose_upload(cluster) else { return };
         if self.has_upload_precedence(cluster) {
-            self.cancel_scrub_jobs();
+            self.cancel_scrub_jobs(cluster.stopping);
         }
         let Some(upload) = &self.upload else { return };
         let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| shard.id).collect();

@@ -201,6 +201,9 @@ impl Leader {
                 }
             }
             Command::Plan(change) => {
+                if let PlanChange::Pin(step) = change {
+                    cx.with_cluster(|it, cluster| it.read_back(cluster, step));
+                }
                 run_state.check_plan_change(change).map(|()| Entry::Plan(change))
             }
             Command::Drain { host } => run_state

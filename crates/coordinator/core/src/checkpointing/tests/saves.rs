@@ -419,7 +419,7 @@ fn a_stop_waits_for_a_pinned_checkpoint_and_counts_its_upload_as_progress() {
     rig.store.is_down = false;
     rig.wait(3);
     assert_eq!(rig.durable.last(), Some(&20));
-    rig.ask(|manager, _, cluster| manager.begin_stop(cluster));
+    rig.ask(|manager, _, cluster| manager.begin_stop(cluster, true));
     rig.wait(1);
     assert!(rig.ask(|manager, _, cluster| manager.has_settled_store(cluster)));
 
@@ -439,7 +439,7 @@ fn a_store_that_is_absent_at_a_stop_does_not_have_the_last_step() {
     rig.paused = true;
     rig.wait(3);
     rig.store.is_absent = true;
-    rig.ask(|manager, _, cluster| manager.begin_stop(cluster));
+    rig.ask(|manager, _, cluster| manager.begin_stop(cluster, true));
     rig.wait(3);
     assert_eq!(rig.catalog.newest_in(Tier::Store), None);
     rig.store.is_absent = false;

@@ -114,7 +114,7 @@ impl Stop {
         let is_new = self.stopping_since.is_none();
         let is_store_settled = cx.with_cluster(|it, cluster| {
             if is_new {
-                it.begin_stop(cluster);
+                it.begin_stop(cluster, !run_state.is_job_ending());
             }
             it.has_settled_store(cluster)
         });
