@@ -47,7 +47,9 @@ def test_verify_fails_for_a_damaged_checkpoint_that_leaves_the_disks_meanwhile(l
     shard = next(nodes.store.glob(f"*/step-{20:012}/*.safetensors"))
     shard.write_bytes(shard.read_bytes()[:-1] + b"?")
     verify = ["checkpoint", "verify", "--step=20", *nodes.access]
-    assert lab.cli(*verify).status == 1, "control"
+    # With the run's address, this would have the copy repaired.
+    control = lab.cli("checkpoint", "verify", "--step=20", "--store", nodes.store)
+    assert control.status == 1
     # For this command alone, the store is slow enough for the run to save two more checkpoints.
     env, flag = faulty_disk(lab, "hung", nodes.store)
     flag.touch()
