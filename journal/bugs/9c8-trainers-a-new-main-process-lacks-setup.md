@@ -8,7 +8,9 @@ The project had listed it as a known issue.
 
 **Fix.** So is a `setup` that asks for the rank, and assigns an attribute that its owner lacks in this process. Any other is left alone, since it may rewrite data that the groups are reading.
 
-**Left.** A sharded model's `setup` is not repeated, since it may communicate.
+In a sharded group, rank zero repeats it alone. Barriers and `strategy.broadcast` do nothing then, and any other collective raises before it is sent.
+
+**Left.** Such a `setup` ends at that collective, with a message in the log.
 
 **Test.** `test_a_new_main_process_has_what_setup_opens_on_rank_zero`.
 

@@ -517,7 +517,10 @@ def test_a_repeated_start_hook_can_create_its_database_anew(stub, monkeypatch, t
     assert (folder / "2").exists() and torch.load(folder / "first.pt") == 0
 
 
-def test_a_new_main_process_has_what_setup_opens_on_rank_zero(stub, monkeypatch, tmp_path):
+@pytest.mark.parametrize("is_sharded", [False, True])
+def test_a_new_main_process_has_what_setup_opens_on_rank_zero(
+    stub, monkeypatch, tmp_path, is_sharded
+):
     class Logging(pl.Callback):
         def setup(self, trainer, module, stage):
             if trainer.is_global_zero:
@@ -538,6 +541,7 @@ def test_a_new_main_process_has_what_setup_opens_on_rank_zero(stub, monkeypatch,
                 self.separator = ","
 
     stub.is_owed, prepared = False, []
+    monkeypatch.setattr("spareline.training.adapter.Adapter.is_sharded", is_sharded)
     for step in 2, 4:
         with stopping_after(monkeypatch, stub, step):
             lightning_script.fit(lightning(tmp_path, Logging(), Preparing()), Model())

@@ -1,15 +1,18 @@
 """Gives other processes what the start hooks have done only on rank zero."""
 
 import hashlib
+import logging
 import pickle
 import re
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import torch
+import torch.distributed as dist
 from lightning.pytorch import Callback, LightningModule
 from lightning.pytorch.trainer.states import TrainerFn
 from safetensors.torch import load, save
@@ -20,15 +23,18 @@ from spareline._native import BadInputError
 from spareline.heuristics import Check
 from spareline.integrations.encoding import decode, encode
 from spareline.integrations.files import replace
-from spareline.integrations.hooks import names_in, overrides, scripts_hooks
+from spareline.integrations.hooks import names_in, overrides, replaced, scripts_hooks
 from spareline.integrations.kept_files import Caller, keeping_files
 from spareline.integrations.repeats import integers_of, undoing_changes
 from spareline.integrations.start import Start
+from spareline.parallel import replica_group
 
 _START_HOOKS = ("on_fit_start", "on_train_start")
 _WHILE_FITTING = re.compile(r"on_(?!test|predict)\w+|(training|validation)_step|teardown")
 _LOGGING = ("write", "writerow", "add_scalar", "log")
 _RANKS = {"is_global_zero", "global_rank", "rank_zero_only"}
+
+_log = logging.getLogger(__name__)
 
 
 class StartHooks:
@@ -43,17 +49,33 @@ class StartHooks:
         """The module's hooks also build things, so they must ask for the rank."""
         both = self._trainer, self._module
         own = [it for it in callbacks if not type(it).__module__.startswith("lightning.")]
-        calls: list[tuple[partial[None], bool]] = []
+        calls: list[Callable[[], None]] = []
         stage: dict[str, Any] = {"stage": TrainerFn.FITTING}
         for owner in _lacking_setup([self._trainer.datamodule, *own, self._module]):
-            arguments = both if isinstance(owner, Callback) else ()
-            calls.append((partial(owner.setup, *arguments, **stage), False))
+            if _asks_rank(owner.setup):
+                call = partial(owner.setup, *(both if isinstance(owner, Callback) else ()), **stage)
+                calls.append(partial(self._call_alone, call) if is_sharded else call)
         for hook in _START_HOOKS:
             calls += [
-                (partial(getattr(it, hook), *both), overrides(it, Callback, hook)) for it in own
+                partial(getattr(it, hook), *both) for it in own if overrides(it, Callback, hook)
             ]
-            calls.append((partial(getattr(self._module, hook)), False))
-        return [it for it, always in calls if always or (not is_sharded and _asks_rank(it.func))]
+            if not is_sharded and _asks_rank(getattr(self._module, hook)):
+                calls.append(getattr(self._module, hook))
+        return calls
+
+    def _call_alone(self, setup: Callable[[], None]) -> None:
+        """The other ranks of its group do not call it, and its model has been sharded since."""
+        strategy, group = self._trainer.strategy, replica_group.current()
+        try:
+            with (
+                nullcontext() if group is None else group.updating_alone(),
+                replaced(strategy, "barrier", lambda *_, **__: None),
+                replaced(strategy, "broadcast", lambda obj, src=0: obj),
+                patch.object(dist, "barrier", lambda *_, **__: None),
+            ):
+                setup()
+        except Exception:
+            _log.exception("`setup` cannot run again on rank zero alone, which may lack its logs")
 
     @contextmanager
     def undoing_changes(self, run: Run) -> Iterator[Caller]:
