@@ -701,7 +701,7 @@ class Records:
             header: dict[str, Any] = {"step": self._latest, "updates": self._updates}
             header |= {"files": self._files, "moves": moves, "rewinds": self._branch.rewinds}
             self.is_midway = header["midway"] = is_midway
-            values = self._keeper.save_records() | {"updates": self._updates}
+            values: dict[str, Any] = self._keeper.save_records() | {"updates": self._updates}
             self._replace(self._path, values, header)
             if keep:
                 self._replace(kept, self._rewindable(values), {"digest": self._digest})
