@@ -6,9 +6,7 @@ on with Lightning's hooks and its validation, and the main process logs and save
 """
 
 import math
-import os
-import shutil
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from functools import partial
 from operator import attrgetter
@@ -20,7 +18,6 @@ from lightning.pytorch import Callback, LightningModule
 from lightning.pytorch.callbacks import (
     EarlyStopping,
     ModelCheckpoint,
-    OnExceptionCheckpoint,
     WeightAveraging,
 )
 from lightning.pytorch.loggers.utilities import _log_hyperparams
@@ -28,7 +25,7 @@ from lightning.pytorch.trainer import call as hook_calls
 from torch import Tensor
 from torchmetrics import Metric
 
-from spareline import Commit, Run, SparelineError
+from spareline import Commit, Run
 from spareline.data.microbatches import Place, by_place
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations.batches import TrainingData
@@ -48,7 +45,8 @@ from spareline.integrations.inputs import Inputs
 from spareline.integrations.lightning import logs
 from spareline.integrations.lightning.averaging import Average
 from spareline.integrations.lightning.batch_ends import Counts, KeptGradients
-from spareline.integrations.lightning.folders import Folders, is_in_folder, state_for
+from spareline.integrations.lightning.checkpoints import Checkpoints
+from spareline.integrations.lightning.folders import Folders
 from spareline.integrations.lightning.modes import Modes
 from spareline.integrations.lightning.position import Position
 from spareline.integrations.lightning.start_hooks import StartHooks
@@ -157,9 +155,6 @@ class Loop:
         self._own_metrics: dict[int, dict[str, Any]] = {}
         #: The latest step that it has observed, the metrics after its batch, and if it validated.
         self._own_step: dict[int, tuple[dict[str, Any], bool]] = {}
-        #: The checkpoints that the callbacks have kept so far, and those that the latest replaces.
-        self._kept: set[str] = set()
-        self._replaced: list[str] = []
         self.is_running = False
 
         device = trainer.strategy.root_device
@@ -172,6 +167,7 @@ class Loop:
             check_marked_hooks(owner, _MAY_RUN_AT_COMMIT)
         exclude_metrics(self._module)
         self._observers = [each for each in trainer.callbacks if not _has_commit_hook(each)]
+        self.checkpoints = Checkpoints(trainer, self._observers)
         metrics = (it for it in self._module.modules() if isinstance(it, Metric))
         counting = *_IN_A_PASS, "on_train_batch_end"
         self._tallies = Tallies([self._module, *self._observers], counting, metrics)
@@ -223,6 +219,7 @@ class Loop:
         self._inputs = Inputs(self.run, data, settings)
         folder = trainer.default_root_dir
         self.records = Records(self.run, self._progress, folder, start.store, device, self)
+        self.checkpoints.connect(self.run, self.records)
         self._epochs = EpochStarts(
             self.run,
             self._checks,
@@ -244,7 +241,7 @@ class Loop:
             replaced(loop._results, "log", self._logs.log),
             ExitStack() as linking,
         ):
-            for callback in self._checkpointers():
+            for callback in self.checkpoints.callbacks:
                 linking.enter_context(replaced(callback, "_link_checkpoint", self._link))
             try:
                 source = self._data.source(counts_epochs=self._trainer.max_steps != self._last_step)
@@ -278,7 +275,7 @@ class Loop:
         self._elect(self.run.is_main)
         self._checks.accept_changes()
         self.is_running = True
-        self._remove_replaced()
+        self.checkpoints.remove_replaced()
         with self._repeating():
             self._save_after_batch(step)
             trainer._logger_connector._callback_metrics.update(self._own_metrics.get(step, {}))
@@ -333,7 +330,7 @@ class Loop:
         else:
             self._position.after_batch(step)
             metrics, validates = None, self._fit.epoch_loop._should_check_val_fx(fetcher)
-        intervals = [it._every_n_train_steps for it in self._checkpointers()]
+        intervals = [it._every_n_train_steps for it in self.checkpoints.callbacks]
         saves = self._step_ends.owners or any(it and step % it == 0 for it in intervals)
         if validates or fetcher.done or saves:
             return {"should_stop": False, "validates": validates, "metrics": metrics}
@@ -341,15 +338,12 @@ class Loop:
 
     def resume(self, records: dict[str, Any] | None, place: dict[str, Any]) -> None:
         trainer, loop, step = self._trainer, self._fit.epoch_loop, self._progress["step"]
-        connector, checkpointers = trainer._logger_connector, self._checkpointers()
+        connector = trainer._logger_connector
         fetcher = _MicroBatches([], ends_epoch=self._position.ends_epoch(step))
         with self._inputs.unchanged():
             self._epochs.reach(self._position.epoch_of(step))
         if records is not None:
-            # The former owner may have got as far as to change the files.
-            records["callbacks"] |= {it.state_key: it.state_dict() for it in checkpointers}
-            records["latest_files"] |= self.save_records()["latest_files"]
-            records["replaced_files"] = self._replaced
+            self.checkpoints.keep_own_in(records)
             self.load_records(records)
         metrics, stale = connector._callback_metrics, {}
         if records is None and place["metrics"] is None:
@@ -357,8 +351,7 @@ class Loop:
             stale = {it: metrics.pop(it) for it in list(metrics) if self._logs.has_logged(it)}
         metrics.update(place.get("metrics") or {})
         trainer.should_stop |= place["should_stop"]
-        for callback in trainer.checkpoint_callbacks:
-            callback._last_global_step_saved = step - 1
+        self.checkpoints.note_latest_save(step - 1)
         self._position.after_batch(step)
         with (
             self._inputs.unchanged(),
@@ -367,7 +360,7 @@ class Loop:
             replaced(connector, "_first_loop_iter", connector._first_loop_iter),
         ):
             self._elect(self.run.is_main)
-            self._remove_replaced()
+            self.checkpoints.remove_replaced()
             self._checks.accept_changes()
             if records is None:
                 self._save_after_batch(step)
@@ -375,13 +368,16 @@ class Loop:
             connector._callback_metrics.update(self._own_metrics.get(step, {}))
             self._observe(step, fetcher)
         connector._callback_metrics = stale | connector._callback_metrics
-        for callback in trainer.checkpoint_callbacks:
-            callback._last_global_step_saved = step
+        self.checkpoints.note_latest_save(step)
         self.stop_if_asked()
 
     @contextmanager
     def _repeating(self) -> Iterator[None]:
-        with self._logs.passing_on(), self._tolerating_missing_metrics(), ExitStack() as lenient:
+        with (
+            self._logs.passing_on(),
+            self.checkpoints.tolerating_missing_metrics(),
+            ExitStack() as lenient,
+        ):
             if self.records.postponed is None:  # This process lacks the lists of the epoch's hooks.
                 lenient.enter_context(self._logs.ignoring_epochs_end())
                 lenient.enter_context(self._forgiving("_call_callback_hooks"))
@@ -409,71 +405,15 @@ class Loop:
     def ends_epoch(self, step: int) -> bool:
         return self._position.ends_epoch(step)
 
-    @contextmanager
-    def _tolerating_missing_metrics(self) -> Iterator[None]:
-        """A metric may have existed only in processes that have died since."""
-        with ExitStack() as lenient:
-            for callback in self._trainer.early_stopping_callbacks:
-                lenient.enter_context(replaced(callback, "strict", False))
-            for callback in self._checkpointers():
-                save = partial(self._save_if_due, callback, callback._save_topk_checkpoint)
-                lenient.enter_context(replaced(callback, "_save_topk_checkpoint", save))
-            yield
-
-    def _save_if_due(
-        self, callback: ModelCheckpoint, save: Callable[..., None], trainer: Any, metrics: Any
-    ) -> None:
-        paths = [*callback.best_k_models, callback.best_model_path]
-        if any(self.records.has(path, of_this_step=True) for path in paths):
-            callback._last_global_step_saved = trainer.global_step
-        elif callback.monitor is None or callback.monitor in metrics:
-            save(trainer, metrics)
-
     @property
     def may_save(self) -> bool:
         return self.run.is_main_group and not self._is_late
 
-    def note_save(self, path: str) -> None:
-        """A callback notes its latest file only once that is saved, too late for the records."""
-        for it in self._checkpointers():
-            if path in (it.best_model_path, it.last_model_path, *it.best_k_models):
-                it._last_checkpoint_saved = path
-        kept, self._kept = self._kept, self._kept_now()
-        self._replaced = sorted(kept - self._kept)
-
-    def _kept_now(self) -> set[str]:
-        """Those that go once another has replaced them. A subclass may want to keep them."""
-        plain = (it for it in self._checkpointers() if type(it) is ModelCheckpoint)
-        rotating = (it for it in plain if it.save_top_k > 0)
-        return {path for it in rotating for path in _files_of([it]) if is_in_folder(it, path)}
-
-    def _remove_replaced(self) -> None:
-        """The main process may have died between a save and the removal that follows it."""
-        replaced, self._replaced = self._replaced, []
-        for path in replaced:
-            is_ours = any(is_in_folder(it, path) for it in self._checkpointers())
-            if is_ours and path not in _files_of(self._checkpointers()) and self.records.has(path):
-                self._trainer.strategy.remove_checkpoint(path)
-
     def _link(self, trainer: Any, path: str, link: str) -> None:
-        """`save_last="link"` must go through the records, as any other change of the files."""
-
-        def write(staged: str) -> None:
-            if self.run.is_main:
-                Path(staged).unlink(missing_ok=True)
-                try:
-                    os.symlink(os.path.relpath(path, os.path.dirname(link)), staged)
-                except OSError:
-                    shutil.copy(path, staged)
-
         if not self.is_running or "://" in link:
             ModelCheckpoint._link_checkpoint(trainer, path, link)
-        elif self.may_save and os.path.abspath(path) != os.path.abspath(link):
-            with self.run.evaluating():
-                self.records.save(link, write)
-
-    def _checkpointers(self) -> list[ModelCheckpoint]:
-        return [it for it in self._observers if isinstance(it, ModelCheckpoint)]
+        elif self.may_save:
+            self.checkpoints.link(path, link)
 
     def on_batch_start(self) -> None:
         self._checks.check("on_train_batch_start or on_train_batch_end")
@@ -501,26 +441,13 @@ class Loop:
             raise _NothingToObserve
         self._position.before_update(commit.step)
         self._elect(self.run.is_main)
-        self._remove_replaced()
+        self.checkpoints.remove_replaced()
         self._checks.accept_changes()
         self._after_commit.enter_context(self._logs.releasing(commit.stats))
-        self._after_commit.enter_context(self._saving_on_exception())
+        self._after_commit.enter_context(self.checkpoints.saving_on_exception())
         self._after_commit.enter_context(self._gradients.shown())
         if self._step_ends.owners:
             self._after_commit.enter_context(self._noting_batch_end(commit.log_step))
-
-    @contextmanager
-    def _saving_on_exception(self) -> Iterator[None]:
-        """Lightning calls `on_exception` only once this process has left the run."""
-        try:
-            yield
-        except Exception as error:
-            is_sound = not (isinstance(error, SparelineError) or self.run.adapter.is_sharded)
-            callbacks = [it for it in self._trainer.checkpoint_callbacks if _saves_on_exception(it)]
-            if callbacks and is_sound and self.run.is_main:
-                for callback in callbacks:
-                    callback.on_exception(self._trainer, self._module, error)
-            raise
 
     @contextmanager
     def validating_batch(self) -> Iterator[None]:
@@ -553,9 +480,8 @@ class Loop:
         elif run.id is None:
             self._epochs.reach(self._position.epoch_of(step))
         self._position.before_step(step)
-        for callback in trainer.checkpoint_callbacks:
-            # A host that has just joined must not take the previous step for one to save.
-            callback._last_global_step_saved = step - 1
+        # A host that has just joined must not take the previous step for one to save.
+        self.checkpoints.note_latest_save(step - 1)
         self._checks.accept_changes()
         self._losses, self._microbatches = [], len(batches)
         self._tallies.begin_pass()
@@ -634,7 +560,8 @@ class Loop:
             self._recorded = records
 
     def _end_epoch(self) -> None:
-        with self._tolerating_missing_metrics() if self._may_lack_metrics else nullcontext():
+        lenient = self.checkpoints.tolerating_missing_metrics
+        with lenient() if self._may_lack_metrics else nullcontext():
             self._fit.on_advance_end()
         self._checks.check("on_train_epoch_end", thorough=True)
 
@@ -784,16 +711,15 @@ class Loop:
         self.load_records(counted)
 
     def save_records(self) -> dict[str, Any]:
-        trainer, checkpointers = self._trainer, self._checkpointers()
-        return self._folders.save() | {
+        trainer = self._trainer
+        own = {
             "callbacks": {each.state_key: each.state_dict() for each in self._observers},
-            "latest_files": {it.state_key: it._last_checkpoint_saved for it in checkpointers},
-            "replaced_files": self._replaced,
             "metrics": dict(trainer._logger_connector._callback_metrics),
             # Any other stop is in the run's log, and no longer holds once the run is reopened.
             "waits_to_stop": trainer.should_stop and not self._is_stopping(),
             "observed": self._observed,
         }
+        return self._folders.save() | self.checkpoints.save_records() | own
 
     def load_records(self, records: dict[str, Any]) -> None:
         trainer = self._trainer
@@ -802,16 +728,12 @@ class Loop:
         self._loaded_metrics = records.get("metrics", {})
         trainer._logger_connector._callback_metrics.update(self._loaded_metrics)
         self._observed = records.get("observed", 0)
-        for callback in self._observers:
-            if saved := records["callbacks"].get(key := callback.state_key):
-                if isinstance(callback, ModelCheckpoint):
-                    latest = records.get("latest_files", {}).get(key, "")
-                    callback._last_checkpoint_saved = latest * is_in_folder(callback, latest)
-                    saved = state_for(callback, saved)
-                elif isinstance(callback, EarlyStopping):
+        for callback in (it for it in self._observers if not isinstance(it, ModelCheckpoint)):
+            if saved := records["callbacks"].get(callback.state_key):
+                if isinstance(callback, EarlyStopping):
                     saved = saved | {"patience": callback.patience}
                 callback.load_state_dict(saved)
-        self._kept, self._replaced = self._kept_now(), records.get("replaced_files", [])
+        self.checkpoints.load_records(records)
 
     def recall(self, step: int, kept: dict[str, Any], latest: Callable[[], dict[str, Any]]) -> None:
         records = self.save_records() | kept | {"waits_to_stop": False}
@@ -821,31 +743,7 @@ class Loop:
     def forget_after(self, step: int) -> None:
         self._observed = 0
         self._trainer._logger_connector._callback_metrics = dict(self._loaded_metrics)
-        for callback in self._checkpointers():
-            _keep_only(callback, self.records.has)
-
-
-def _files_of(callbacks: Iterable[ModelCheckpoint]) -> set[str]:
-    paths = ((it.best_model_path, it.last_model_path, *it.best_k_models) for it in callbacks)
-    return {path for each in paths for path in each if path}
-
-
-def _keep_only(callback: ModelCheckpoint, exists: Callable[[str], bool]) -> None:
-    """An abandoned step may have removed or replaced a checkpoint that was among the best."""
-    for name in "best_model_path", "last_model_path", "_last_checkpoint_saved":
-        if not exists(getattr(callback, name)):
-            setattr(callback, name, "")
-    left = {path: score for path, score in callback.best_k_models.items() if exists(path)}
-    if len(left) < len(callback.best_k_models):
-        ranked = sorted(left, key=lambda it: float(left[it]), reverse=callback.mode == "max")
-        callback.best_k_models, callback.kth_best_model_path = left, ""
-        callback.best_model_path = ranked[0] if ranked else ""
-        callback.best_model_score = left.get(callback.best_model_path)
-
-
-def _saves_on_exception(callback: Callback) -> bool:
-    is_asked_to = getattr(callback, "save_on_exception", False)
-    return is_asked_to or isinstance(callback, OnExceptionCheckpoint)
+        self.checkpoints.forget_abandoned()
 
 
 def _has_commit_hook(callback: Callback | LightningModule) -> bool:

@@ -211,7 +211,7 @@ class _Strategy(Strategy):
         directly = partial(self._save_outside_loop, str(filepath), write)
         with self._changing_files(directly) as (loop, renames):
             if loop is not None:
-                loop.note_save(str(filepath))
+                loop.checkpoints.note_save(str(filepath))
                 loop.records.save(str(filepath), write, in_place=not renames)
 
     def remove_checkpoint(self, filepath: Any) -> None:
