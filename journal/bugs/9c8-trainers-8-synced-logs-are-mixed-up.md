@@ -14,6 +14,11 @@ A name also counts only once the main process has logged it, and two names that 
 
 **What failed.** A count-min table of 12,288 floats had no such meetings. But the size of a step's sum is a setting of the run, so no stopped Lightning run resumed.
 
+**Weighed, and not built.** To refuse a synced sum after the commit would stop the original case, whose sums are exact, and means there are in very many scripts.
+To send the values with the next gradient misses an epoch's last step, and logs each step's value too late.
+A shared evaluation cannot collect them, since any group may get any part.
+To read them from the other groups' stores would work for `on_train_batch_end`, with a wait for every group in every step. It would not help `on_train_epoch_end`.
+
 **Test.** `test_synced_values_are_matched_by_name_and_weighted`.
 
 **Cost.** A step with synced values reads the table from the device.
