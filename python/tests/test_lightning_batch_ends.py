@@ -6,6 +6,7 @@ import torch
 from torch.utils.data import DataLoader
 from torchmetrics import CatMetric, SumMetric
 
+import spareline
 from spareline.integrations import at_commit
 from spareline.integrations.lightning import SparelineStrategy
 from test_trainer_hooks import Model
@@ -59,18 +60,33 @@ def test_a_pass_that_is_thrown_away_is_in_no_count_and_no_list(tmp_path):
     assert (counting.batches, lengths) == (12, [6, 6])
 
 
-def test_nor_is_it_in_the_modules_counts_and_metrics(tmp_path):
+def test_nor_is_it_in_the_modules_metrics(tmp_path):
     class Counting(Model):
         def training_step(self, *_):
-            self.batches += 1
             self.total(2.0)
             self.seen.update(1.0)
             return super().training_step()
 
     model = Counting()
-    model.batches, model.total, model.seen = 0, SumMetric(), CatMetric()
+    model.total, model.seen = SumMetric(), CatMetric()
     fit(tmp_path, model)
-    assert (model.batches, model.total.compute(), len(model.seen.compute())) == (12, 24, 12)
+    assert (model.total.compute(), len(model.seen.compute())) == (24, 12)
+
+
+@pytest.mark.parametrize("is_metric", [False, True])
+def test_a_count_in_the_module_that_training_reads_is_refused(tmp_path, is_metric: bool):
+    class Counting(Model):
+        def training_step(self, *_):
+            if is_metric:
+                self.total.update(1.0)
+            else:
+                self.batches += 1
+            return super().training_step() * (self.total.compute() if is_metric else self.batches)
+
+    model = Counting()
+    model.batches, model.total = 0, SumMetric()
+    with pytest.raises(spareline.BadInputError, match="differ"):
+        fit(tmp_path, model)
 
 
 def test_a_set_up_at_first_use_happens_once(tmp_path):

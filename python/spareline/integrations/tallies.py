@@ -1,12 +1,12 @@
 """Takes back what a pass that is thrown away has counted in the script's hooks.
 
 A count is an attribute that such a hook advances with `+=`, or the state of a torchmetrics metric.
+The model's own attributes are left alone, so that the run still refuses a count there.
 Whatever else a pass assigns may be set-up, or may be read by the next pass.
 """
 
 import dis
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import partial
 from numbers import Number
 from types import CodeType
 from typing import Any
@@ -17,6 +17,7 @@ from spareline.integrations.hooks import names_in, scripts_hooks
 
 # Each pass copies the counts.
 _ELEMENTS_MAX = 1 << 20
+_OF_EVERY_METRIC = ("_update_count", "_computed")
 _MISSING = object()
 
 
@@ -26,35 +27,37 @@ class Tallies:
     ) -> None:
         found = (names_in(it, more=_advanced_in) for it in scripts_hooks(owners, *hooks))
         names = {it.removesuffix("+=") for each in found for it in each if it.endswith("+=")}
-        self._places = [(it, name) for it in owners for name in names]
+        plain = (it for it in owners if not isinstance(it, nn.Module))
+        self._places = [(it, name) for it in plain for name in names]
         self._metrics = list(metrics)
-        self._before: list[tuple[Any, str, Any]] = []
-        self._undo: list[Callable[[], None]] = []
+        #: Each count's owner and name, and what gives its value before the pass.
+        self._before: list[tuple[Any, str, Callable[[], Any]]] = []
+        self._after: list[Any] = []
+        self._is_warmup = False
 
-    def begin_pass(self) -> None:
-        found = ((it, name, _value(it, name)) for it, name in self._places)
-        # A module's tensors may be part of the state, which looks after them.
-        self._before = [it for it in found if isinstance(it[2], Number)]
-        tensors = [(it, name) for it, name in self._places if not isinstance(it, nn.Module)]
-        self._undo = [_keeping(*it) for it in tensors if _is_small(_value(*it))]
+    def begin_pass(self, *, is_warmup: bool) -> None:
+        """The warm-up's counts stay until it is over, so that it sees if training reads them."""
+        was_warmup, self._is_warmup = self._is_warmup, is_warmup
+        if was_warmup and is_warmup:
+            return
+        if was_warmup:
+            self.take_back()
+        places = [it for it in self._places if _is_count(_value(*it))]
         for metric in self._metrics:
-            if all(_is_small(it) or type(it) is list for it in metric.metric_state.values()):
-                names = *metric.metric_state, "_update_count", "_computed"
-                self._undo += (_keeping(metric, name) for name in names)
+            if all(_is_count(it) or type(it) is list for it in metric.metric_state.values()):
+                places += ((metric, it) for it in (*metric.metric_state, *_OF_EVERY_METRIC))
+        self._before = [(*it, _keeping(_value(*it))) for it in places]
+        self._after = []
 
-    def end_pass(self) -> Callable[[], None]:
-        """Call the result if the pass is thrown away. What has changed again by then stays."""
-        numbers = [(it, name, old, _value(it, name)) for it, name, old in self._before]
-        undo, self._undo = self._undo, []
+    def end_pass(self) -> None:
+        self._after = [_value(owner, name) for owner, name, _ in self._before]
 
-        def take_back() -> None:
-            for owner, name, old, new in numbers:
-                if new is not old and _value(owner, name) is new:
-                    setattr(owner, name, old)
-            for each in undo:
-                each()
-
-        return take_back
+    def take_back(self) -> None:
+        """For a pass that is thrown away. What has been replaced since its end stays."""
+        if not self._is_warmup:
+            for (owner, name, earlier), left in zip(self._before, self._after, strict=False):
+                if _value(owner, name) is left:
+                    setattr(owner, name, earlier())
 
 
 def _value(owner: object, name: str) -> Any:
@@ -62,16 +65,18 @@ def _value(owner: object, name: str) -> Any:
     return vars(owner).get(name, getattr(type(owner), name, _MISSING))
 
 
-def _is_small(value: object) -> bool:
-    return type(value) is Tensor and value.numel() <= _ELEMENTS_MAX and not value.requires_grad
+def _is_count(value: object) -> bool:
+    if type(value) is Tensor:
+        return value.numel() <= _ELEMENTS_MAX and not value.requires_grad
+    return isinstance(value, Number)
 
 
-def _keeping(owner: object, name: str) -> Callable[[], None]:
-    value = getattr(owner, name)
+def _keeping(value: Any) -> Callable[[], Any]:
     if type(value) is list:
         length = len(value)
-        return lambda: setattr(owner, name, value[:length])
-    return partial(setattr, owner, name, value.clone() if isinstance(value, Tensor) else value)
+        return lambda: value[:length]
+    kept = value.clone() if isinstance(value, Tensor) else value
+    return lambda: kept
 
 
 def _advanced_in(code: CodeType) -> Iterator[str]:

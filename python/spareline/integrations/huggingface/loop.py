@@ -272,17 +272,17 @@ class Loop:
         self._trainer.control.should_training_stop = step == self._stops_at
         self._checks.accept_changes()
         self._trainer.accelerator.sync_gradients = len(batches) == 1
-        self._tallies.begin_pass()
+        self._tallies.begin_pass(is_warmup=run.is_warmup_pass)
         self._call("on_step_begin")
         self._checks.check("on_step_begin")
 
         loss, items, stats = self._compute_gradient(batches)
         self._inputs.check()
-        take_back = self._tallies.end_pass()
+        self._tallies.end_pass()
         with self._inputs.loading():
             commit = run.step(loss, divide_by=items, stats=stats)
         if commit is None:
-            take_back()
+            self._tallies.take_back()
         elif self.records.catch_up(commit.log_step):
             self._observe(commit)
 

@@ -170,7 +170,7 @@ class Loop:
         self.checkpoints = Checkpoints(trainer, self._observers)
         metrics = (it for it in self._module.modules() if isinstance(it, Metric))
         counting = *_IN_A_PASS, "on_train_batch_end"
-        self._tallies = Tallies([self._module, *self._observers], counting, metrics)
+        self._tallies = Tallies(self._observers, counting, metrics)
         state: dict[str, Any] = {"progress": self._progress}
         for index, config in enumerate(trainer.lr_scheduler_configs):
             state[f"lr_scheduler[{index}]"] = config.scheduler
@@ -432,11 +432,11 @@ class Loop:
             raise _skipped_batch()
         # Lightning has divided each loss by the usual number.
         loss, share = torch.stack(self._losses).sum(), self._microbatches / self._data.accumulation
-        take_back = self._tallies.end_pass()
+        self._tallies.end_pass()
         with self._inputs.loading():
             commit = self.run.step(loss, divide_by=share, stats=self._logs.end_pass())
         if commit is None:
-            take_back()
+            self._tallies.take_back()
         if commit is None or not self.records.catch_up(commit.log_step):
             raise _NothingToObserve
         self._position.before_update(commit.step)
@@ -484,7 +484,7 @@ class Loop:
         self.checkpoints.note_latest_save(step - 1)
         self._checks.accept_changes()
         self._losses, self._microbatches = [], len(batches)
-        self._tallies.begin_pass()
+        self._tallies.begin_pass(is_warmup=run.is_warmup_pass)
         try:
             with self._after_commit, self.records.observing(), closing(by_place(batches)) as placed:
                 with self._counts.in_pass():
