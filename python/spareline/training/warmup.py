@@ -220,6 +220,7 @@ class WarmUp:
         watching = nullcontext() if sharding is None else sharding.trying_optimizers()
         with watching, gradients.averaged(total) as average:
             state.buffers.commit(average.carried)
+            trainer.update.note_tried_gradient()
             with self._checks.trying_update(undo := ExitStack()), average.views.noting_kept():
                 trainer.update.try_optimizers()
         state.copy_out_of(set(gradients.storages()))
