@@ -11,3 +11,6 @@
 **Test.** `test_an_export_follows_the_state_dict` in `python/tests/test_export.py`.
 
 **Cost and limits.** The file still has the raw values, since an export runs none of the model's code. A hook that only copies is named too. Older checkpoints have no such note.
+
+**Considered, and not built.** A shard could hold the converted values too. Only the script's `state_dict` gives them, and a snapshot runs on another thread. So the script would have to call it after every update, or wait for every save and resync.
+Under FSDP2 such a hook may also communicate, which a rank that saves alone cannot do.
