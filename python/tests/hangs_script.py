@@ -37,7 +37,7 @@ def hang_until_released() -> None:
 def hang_with_the_gil() -> None:
     libc, mutex = ctypes.PyDLL(None), ctypes.create_string_buffer(64)
     libc.pthread_mutex_lock(mutex)
-    libc.creat(bytes(out / "struck"), 0o600)
+    libc.creat(bytes(out / f"deadlocked-{os.environ['SPARELINE_NAME']}"), 0o600)
     libc.pthread_mutex_lock(mutex)
 
 
@@ -76,7 +76,7 @@ def evaluate(step: int) -> None:
     elif trouble == "endless" and step == 8:
         with run.evaluating():
             save_until_released()
-    elif trouble == "native" and step == 8:
+    elif trouble == "native" and (out / "due").exists() and once():
         with run.evaluating():
             hang_with_the_gil()
     elif trouble == "sharded" and step == 8:

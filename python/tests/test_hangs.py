@@ -93,8 +93,10 @@ def test_a_sigterm_saves_although_an_evaluation_goes_on(cluster: Cluster):
 
 def test_a_sigterm_reaches_a_host_that_hangs_in_c_code(cluster: Cluster):
     launch(cluster, "--groups 2 --min-groups 1 --spares 0", "native", FOREVER, late_max_s=2)
-    cluster.until("it hung", (cluster.out / "struck").exists)
-    name = cluster.holder(group=0)
+    cluster.train(groups=2)
+    (cluster.out / "due").touch()
+    mark = cluster.until("it hung", lambda: next(cluster.out.glob("deadlocked-*"), None))
+    name = mark.name.removeprefix("deadlocked-")
     cluster.send(SIGTERM, name)
 
     def has_left() -> bool:
