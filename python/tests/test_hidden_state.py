@@ -1,10 +1,13 @@
 """A script with state that Spareline does not know gives plain PyTorch's result, or is refused."""
 
 import copy
+import gc
 import itertools
 import re
 import time
+import weakref
 from array import array
+from collections import deque
 from pathlib import Path
 from signal import SIGKILL
 
@@ -489,6 +492,35 @@ class AverageInADictOfTheState(AverageInAPlainDict):
 
     def result(self):
         return super().result(), self.average
+
+
+class AverageInTheStateThatIsReplaced(AverageInADictOfTheState):
+    def set_up(self):
+        super().set_up()
+        self.options["on_step"] = self.replace
+
+    def replace(self, commit):
+        for name, value in self.model.state_dict().items():
+            self.average[name] = 0.9 * self.average[name] + 0.1 * value
+
+
+def test_an_average_that_a_snapshot_still_holds_is_not_taken_for_an_unsaved_one():
+    script, held = AverageInTheStateThatIsReplaced(), deque(maxlen=2)
+    script.after_step = lambda _: held.append(script.run._trainer.state.extras.read())
+    spareline.skip_checks("hidden-state")
+    script.train(40)
+
+
+def test_a_replaced_average_is_freed_without_a_garbage_collection():
+    script, made = AverageInTheStateThatIsReplaced(), []
+    script.after_step = lambda _: made.append(weakref.ref(script.average["2.weight"]))
+    spareline.skip_checks("hidden-state", "unsaved-tensors")
+    gc.disable()
+    try:
+        script.train(20)
+        assert [it() for it in made[3:-2]] == [None] * 15
+    finally:
+        gc.enable()
 
 
 @supported

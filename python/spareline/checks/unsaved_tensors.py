@@ -135,7 +135,7 @@ class UnsavedTensors:
         inside = set(map(id, self._model.modules()))
         ours = [*self._state.tensors.values(), *self._model.buffers()]
         saved = {*map(storage_address, ours), *self._own_storages()}
-        ignored: set[int] = set()
+        ignored = set(self._state.extras.ever_read)
         for module in modules:
             if not torch_compat.is_initialized(module):
                 continue

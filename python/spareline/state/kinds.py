@@ -40,15 +40,17 @@ def of(value: object, name: str, is_known: Callable[[object], bool]) -> dict[str
     # While the objects are alive, no other has their identities.
     seen: dict[int, tuple[str, object]] = {}
     memory: dict[str, Any] = {}
-
-    def visit(each: object, path: str) -> None:
+    # A recursive closure would keep the value's tensors alive until a garbage collection.
+    waiting: list[tuple[object, str]] = [(value, "")] if isinstance(value, _HOLDERS) else []
+    while waiting:
+        each, path = waiting.pop()
         first, _ = seen.setdefault(id(each), (path, each))
         if first != path and isinstance(each, dict | list | np.ndarray):
             found[path] = ["same", first]
-            return
+            continue
         if isinstance(each, np.ndarray | torch.Tensor):
             memory[path] = each
-            return
+            continue
         if type(each) not in (dict, list, tuple, Counter):
             if kind := _kind(each):
                 found[path] = kind
@@ -58,12 +60,11 @@ def of(value: object, name: str, is_known: Callable[[object], bool]) -> dict[str
                     "to find or to fill a key cannot be saved",
                     "put it there before you build the Run, and empty it with clear()",
                 )
-        for key, item in _items(each):
-            if type(item) not in (float, int, str) and isinstance(item, _HOLDERS):
-                visit(item, f"{path}[{key!r}]")
-
-    if isinstance(value, _HOLDERS):
-        visit(value, "")
+        waiting += [
+            (item, f"{path}[{key!r}]")
+            for key, item in _items(each)
+            if type(item) not in (float, int, str) and isinstance(item, _HOLDERS)
+        ][::-1]
     _check_arrays_apart(memory, name, is_known)
     return found
 
@@ -75,18 +76,17 @@ def without_sharing(kinds: Mapping[str, Any]) -> dict[str, Any]:
 
 def restore(value: Any, kinds: Mapping[str, Any]) -> Any:
     """Gives the dicts and tuples of a decoded value their classes, and shares what was shared."""
-    built: dict[str, Any] = {}
+    return _build(value, "", kinds, {}) if kinds else value
 
-    def build(each: Any, path: str) -> Any:
-        match kind := kinds.get(path):
-            case ["same", first] if first in built:
-                return built[first]
-        if isinstance(each, dict | list | tuple):
-            items = [(key, build(item, f"{path}[{key!r}]")) for key, item in _items(each)]
-            each = _rebuild(each, items, kind)
-        return built.setdefault(path, each)
 
-    return build(value, "") if kinds else value
+def _build(each: Any, path: str, kinds: Mapping[str, Any], built: dict[str, Any]) -> Any:
+    match kind := kinds.get(path):
+        case ["same", first] if first in built:
+            return built[first]
+    if isinstance(each, dict | list | tuple):
+        items = [(k, _build(item, f"{path}[{k!r}]", kinds, built)) for k, item in _items(each)]
+        each = _rebuild(each, items, kind)
+    return built.setdefault(path, each)
 
 
 def _rebuild(value: Any, items: list[tuple[Any, Any]], kind: Any) -> Any:
