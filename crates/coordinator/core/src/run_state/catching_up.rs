@@ -45,7 +45,7 @@ impl RunState {
     }
 
     /// How far a batch is in its shard, counted from where the origin has left the one furthest behind.
-    fn depth(&self, (group, batch): (GroupId, u64)) -> u64 {
+    pub(super) fn depth(&self, (group, batch): (GroupId, u64)) -> u64 {
         batch + self.most_missed_earlier() - self.missed_earlier_by(group)
     }
 

@@ -74,6 +74,7 @@ fn what_the_origin_has_missed_is_made_up() {
         }
         let last = if end == "resize" { [18, 19, 20, 21] } else { [18, 19, 21, 22] };
         assert_eq!(places, Vec::from_iter((0..18).chain(last)), "{mode:?} {end}");
+        assert!(end == "resize" || run_state.unread_batches() == 0, "{mode:?} {end}");
     }
 }
 
