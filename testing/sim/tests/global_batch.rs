@@ -191,3 +191,18 @@ fn a_long_batch_that_a_stand_in_computes_before_a_check_counts_against_nobody() 
     let mut hosts = world.run_state().unwrap().assignments().hosts();
     assert!(hosts.all(|(_, it)| it.failure_count == 0));
 }
+
+#[test]
+fn a_step_of_long_passes_goes_on_without_a_spare_that_fails_its_trial() {
+    for mode in [Balanced, Constant] {
+        let mut shape = Shape { compute_time: Duration::from_secs(16), ..Shape::plain(3, 1) };
+        (shape.spec.global_batch, shape.spec.checks.sample_share) = (mode, 0.0);
+        let mut world = at_step(Shape { own_exchange: true, ..shape }, 0, 2);
+        kill(&mut world, "g1r0");
+        assert_eq!(world.run_for(Duration::from_secs(2)), Ok(()));
+        let faulty = holder(&world, "g1r0");
+        world.inflict(Fault::Nan(faulty), FOR_GOOD);
+        assert!((0..8).all(|_| commits(&mut world, 1, 30.0 + 2.0 * 17.0)), "{mode:?}");
+        assert_ne!(holder(&world, "g1r0"), faulty);
+    }
+}

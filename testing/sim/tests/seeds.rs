@@ -53,10 +53,10 @@ fn threads_change_nothing() {
 
 /// An owner is moved before it hears of its commit, and a late rank waits for its mate in the update.
 /// A stop's save becomes late while its copy is still arriving. A dead NIC leaves a group alone with
-/// an outlier.
+/// an outlier. A faulty spare fails its trial in a balanced step of long passes.
 #[test]
 fn races_that_only_seeds_have_shown() {
-    for seed in [14475, 204668, 15408, 111369, 2023840, 7103325] {
+    for seed in [14475, 204668, 15408, 111369, 2023840, 7103325, 9101947] {
         assert!(campaign(seed..seed + 1, 1).failures.is_empty(), "seed {seed}");
     }
 }

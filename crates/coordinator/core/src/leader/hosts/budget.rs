@@ -74,8 +74,12 @@ impl View<'_> {
     }
 
     pub(crate) fn affords_another_pass(&self) -> bool {
+        self.affords_more_passes(1)
+    }
+
+    pub(crate) fn affords_more_passes(&self, count: u32) -> bool {
         let pass = self.longest_pass();
-        self.budget().after_pass(self.timing().evaluation + pass).affords_passes(pass)
+        self.budget().after_pass(self.timing().evaluation + pass).affords_passes(pass * count)
     }
 
     /// How much longer a late host may be waited for, if the step has `spent` this on it already. The

@@ -23,6 +23,8 @@ use crate::{
 
 /// A planned swap costs no batch in a run of up to this many groups, but a check.
 const GROUPS_TO_KEEP_BATCH_MAX: usize = 4;
+/// With a fixed global batch, a failed trial leads to whole batches, two checks and a stand-in.
+const PASSES_TO_SETTLE_FIXED: u32 = 4;
 
 /// The trials of the step after the one that commits with this membership.
 ///
@@ -194,7 +196,8 @@ pub fn end_after_failure(view: View, step: &StepResults) -> Option<Entry> {
 /// doubt. They return on probation, and so are not left out a second time.
 fn leave_out(view: View, step: &StepResults, failed: &[Check]) -> Option<Entry> {
     let (run_state, mut membership) = (view.run_state, Membership::of(view.run_state));
-    if view.affords_another_pass() || run_state.are_batches_fixed() {
+    let is_fixed = run_state.are_batches_fixed();
+    if view.affords_more_passes(if is_fixed { PASSES_TO_SETTLE_FIXED } else { 1 }) {
         return None;
     }
     for &check @ Check { of, by } in failed {
@@ -204,6 +207,10 @@ fn leave_out(view: View, step: &StepResults, failed: &[Check]) -> Option<Entry> 
         }
         membership.participants.remove(by);
         if !step.limits.is_plainly_wrong(&result, own) {
+            // Others have computed the batch of a group on trial already, but not the older one's.
+            if is_fixed {
+                return None;
+            }
             membership.participants.remove(of);
         }
     }
