@@ -518,6 +518,26 @@ for edit in "", "", "SCALE = 22":
     assert "is not the same as when this job began" in done.stderr
 
 
+def test_a_mount_that_hangs_beside_the_script_keeps_no_host_from_its_work(tmp_path):
+    (tmp_path / "store").mkdir()
+    (tmp_path / "train.py").write_text("""
+import os, threading
+from spareline import job, timeouts
+
+def scandir(folder, real=os.scandir):
+    if folder.name == "store":
+        assert threading.current_thread() is not threading.main_thread(), "the loop would hang"
+        threading.Event().wait()
+    return real(folder)
+
+job.describe()
+os.scandir, timeouts.THREADS_EXIT_S = scandir, 0
+job.note_warm()
+""")
+    assert (done := run_as_launched(tmp_path)).returncode == 0, done.stderr
+    assert "__main__" in (tmp_path / "m.script").read_text()
+
+
 def run_as_launched(folder: Path) -> subprocess.CompletedProcess[str]:
     launch = {"LAUNCHED_AT": "1", "MACHINE": "m", "REPORTS": str(folder / "reports")}
     env = os.environ | {f"SPARELINE_{key}": it for key, it in launch.items()}
