@@ -10,7 +10,7 @@ use std::{
     fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,8 @@ struct Place {
     folder: PathBuf,
     /// A rename keeps the folder's inode, and a copy gets another. It is 0 if it is not known.
     inode: u64,
+    /// When the first record was made. Copies share that, and other runs do not. It is 0 if not known.
+    begun_ns: u64,
     /// The machine on which it was last used, if that is known.
     machine: Option<String>,
     /// The store that the folder uses.
@@ -79,6 +81,9 @@ pub(crate) async fn settle(
     }
     place.former_stores.retain(|it| Some(it) != store.as_ref());
     place.store = store;
+    if place.begun_ns == 0 {
+        place.begun_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+    }
     // A coordinator must start on a full disk. Its next start comes to the same result.
     if saved.as_ref() != Some(&place)
         && let Err(error) = place.write(folder)
@@ -105,6 +110,20 @@ pub fn check_place(folder: &Path, store: Option<&str>) -> Result<(), Refusal> {
 /// The store that an original has now, if its folder can be read from here.
 fn store_of(original: &Path) -> Option<String> {
     read(original).ok().flatten().filter(|it| it.folder == original)?.store
+}
+
+/// The deepest folder that holds both, and the store's path within it.
+fn split<'a>(folder: &'a Path, store: &'a str) -> Option<(&'a Path, &'a Path)> {
+    folder.ancestors().find_map(|it| Some((it, Path::new(store).strip_prefix(it).ok()?)))
+}
+
+/// Whether the store has come along from the former place only as a link to somewhere else.
+fn is_copied_link(former: (&Path, &str), (folder, store): (&Path, &str)) -> bool {
+    let (Some(old), Some(new)) = (split(former.0, former.1), split(folder, store)) else {
+        return false;
+    };
+    let leads_out = Path::new(store).canonicalize().is_ok_and(|it| !it.starts_with(new.0));
+    old.0 != new.0 && old.1 == new.1 && leads_out
 }
 
 fn inode_of(folder: &Path) -> u64 {
@@ -146,6 +165,12 @@ impl Place {
         Self { folder: folder.into(), ..Self::default() }
     }
 
+    /// Whether the recorded path has this folder or a copy, and not nothing or a new run's.
+    fn is_still_there(&self) -> bool {
+        let is_other = |it: Place| ![0, self.begun_ns].contains(&it.begun_ns) && self.begun_ns != 0;
+        self.folder.join(FILE).exists() && !read(&self.folder).ok().flatten().is_some_and(is_other)
+    }
+
     /// Notes that the folder, which had the store `before`, is now here. Refuses an original's `store`.
     fn arrive(
         &mut self,
@@ -156,8 +181,15 @@ impl Place {
         let inode = inode_of(folder);
         // A folder that was moved may have left a link behind.
         let is_linked = self.folder.canonicalize().is_ok_and(|former| former == folder);
-        let is_renamed = is_linked || self.inode == inode && !self.folder.join(FILE).exists();
+        let is_renamed = is_linked || self.inode == inode && !self.is_still_there();
         if let Some(before) = before.filter(|_| self.folder != folder && !is_renamed) {
+            // Without the original, nothing shows that its link has led to another store.
+            if let Some(store) = store
+                && !self.is_still_there()
+                && is_copied_link((&self.folder, before), (folder, store))
+            {
+                return Err(shares_a_store(folder, &self.folder, store));
+            }
             self.originals.insert(self.folder.clone(), before.into());
         }
         // A volume keeps the inode from one machine to the next, as do most shared file systems.
@@ -345,6 +377,40 @@ mod tests {
         assert!(rig.start("copy", "s").await.is_err());
         fs::remove_file(rig.path("copy").join(FILE)).unwrap();
         assert_eq!(rig.start("copy", "s").await, Ok(0));
+    }
+
+    #[tokio::test]
+    async fn a_renamed_folder_is_no_copy_of_a_new_run_at_its_old_path() {
+        let rig = Rig::new().await;
+        fs::rename(rig.path("a"), rig.path("renamed")).unwrap();
+        rig.copy("renamed", "a");
+        assert_eq!(rig.start("a", "s").await, Ok(0));
+        assert!(rig.start("renamed", "s").await.is_err(), "a copy has taken its place");
+        fs::remove_file(rig.path("a").join(FILE)).unwrap();
+        assert_eq!(rig.start("a", "s").await, Ok(0));
+        assert_eq!(rig.start("renamed", "s").await, Ok(0));
+    }
+
+    #[tokio::test]
+    async fn a_copy_of_a_renamed_folder_does_not_get_the_store_that_both_link_to() {
+        let rig = Rig::new().await;
+        let link = |from, to| std::os::unix::fs::symlink(rig.path(to), rig.path(from)).unwrap();
+        let start = async |run: &str, store: &str| rig.start(&format!("{run}/c0"), store).await;
+        for folder in ["run/c0", "copy", "fork"] {
+            fs::create_dir_all(rig.path(folder)).unwrap();
+        }
+        link("run/store", "s");
+        start("run", "run/store").await.unwrap();
+        for (folder, store, to) in [("copy/c0", "copy/store", "s"), ("fork/c0", "fork/store", "t")]
+        {
+            rig.copy("run/c0", folder);
+            link(store, to);
+        }
+        start("fork", "fork/store").await.unwrap();
+        fs::rename(rig.path("run"), rig.path("renamed")).unwrap();
+        assert!(start("copy", "copy/store").await.unwrap_err().contains("is a copy of"));
+        start("renamed", "renamed/store").await.unwrap();
+        start("fork", "fork/store").await.unwrap();
     }
 
     #[tokio::test]

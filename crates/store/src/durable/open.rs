@@ -142,7 +142,8 @@ pub fn is_same_store(one: &str, other: &str) -> bool {
             let id = |it: &Path| it.metadata().ok().map(|it| (it.dev(), it.ino()));
             one == other || id(one).is_some_and(|one| Some(one) == id(other))
         }
-        _ => one.trim_end_matches('/') == other.trim_end_matches('/'),
+        // A bucket's client drops empty parts of the prefix too.
+        _ => Path::new(one) == Path::new(other),
     }
 }
 
@@ -176,6 +177,12 @@ mod tests {
             assert!(!refusal.cause.contains("the/password"), "{refusal}");
         }
         RunSpec::check_store_url("s3://bucket/me@lab/12:00").unwrap();
+    }
+
+    #[test]
+    fn slashes_do_not_make_another_bucket() {
+        assert!(is_same_store("s3://bucket/runs", "s3://bucket//runs/"));
+        assert!(!is_same_store("s3://bucket/runs", "s3://bucket/runs/2"));
     }
 
     #[test]
