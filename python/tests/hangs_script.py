@@ -107,6 +107,7 @@ def train_step(inputs: torch.Tensor) -> None:
 
 
 run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=1.0), on_step=on_step)
-run.train(train_step, load, steps=steps)
+run.train(train_step, load, steps=steps or None)
 if run.is_main:
+    assert trouble != "after the loop", "no space for the model"
     (out / "weight").write_text(str(model.weight.item()))

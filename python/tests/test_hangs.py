@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
-from signal import SIGTERM
+from signal import SIGINT, SIGTERM
 
 import pytest
 import torch
@@ -104,6 +104,24 @@ def test_a_sigterm_reaches_a_host_that_hangs_in_c_code(cluster: Cluster):
         return any((it["name"], it["condition"]) == (name, "left") for it in hosts)
 
     cluster.until("it had left", has_left)
+
+
+def test_ctrl_c_in_an_evaluation_leads_to_the_code_after_an_endless_loop(cluster: Cluster):
+    launch(cluster, "--groups 2 --min-groups 2 --spares 0", "endless", 0)
+    cluster.until("it was evaluating", (cluster.out / "struck").exists)
+    cluster.launcher.send_signal(SIGINT)
+    cluster.until("it had saved", lambda: "stopped cleanly after step 8" in cluster.output())
+    cluster.until("it said why it stays", lambda: "the code after the loop" in cluster.output())
+    (cluster.out / "released").touch()
+    cluster.finish(130)
+    assert float((cluster.out / "weight").read_text()) == -8
+
+
+def test_ctrl_c_does_not_hide_that_the_code_after_the_loop_has_failed(cluster: Cluster):
+    launch(cluster, "--groups 2 --spares 0", "after the loop", 0)
+    cluster.train(groups=2)
+    cluster.launcher.send_signal(SIGINT)
+    cluster.finish(1)
 
 
 @pytest.mark.parametrize("trouble", ["saves", "saves-in-update"])

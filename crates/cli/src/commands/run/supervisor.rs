@@ -64,9 +64,11 @@ pub struct Supervisor<'a> {
 #[derive(Clone, Copy, PartialEq)]
 enum Stop {
     NotAsked,
-    AfterThisStep,
+    AfterThisStep(StopSignal),
     /// The step in flight was stuck, so the run stops without it.
-    WithoutThisStep,
+    WithoutThisStep(StopSignal),
+    /// It has stopped so, and the script names no end, so the code after its loop is due.
+    BeforeEpilogue,
 }
 
 impl<'a> Supervisor<'a> {
@@ -251,8 +253,9 @@ impl<'a> Supervisor<'a> {
                 self.status.summary
             ));
         }
+        self.machine.verdict(&self.status, steer::check_saved)?;
         let exit = if stop == Stop::NotAsked {
-            self.machine.verdict(&self.status, steer::check_saved).map(|()| Exit::Success)?
+            Exit::Success
         } else {
             steer::check_saved(&self.status).map(|()| Exit::Interrupted)?
         };
@@ -321,18 +324,22 @@ impl<'a> Supervisor<'a> {
                     StopSignal::Terminate => Command::Preempt,
                 };
                 let sent = self.ask_leader(signals, async |it| it.command(command).await);
-                sent.await?.map(|()| Stop::AfterThisStep)
+                sent.await?.map(|()| Stop::AfterThisStep(signal))
             }
             (Stop::NotAsked, Some(_)) | (_, Some(StopSignal::Interrupt)) => None,
-            (Stop::AfterThisStep, _) if holds_up_a_stop(&self.status) => {
+            (Stop::AfterThisStep(signal), _) if holds_up_a_stop(&self.status) => {
                 eprintln!("the step is stuck, so the run stops without it");
                 let sent = self.ask_leader(signals, async |it| it.command(Command::StopNow).await);
-                sent.await?.map(|()| Stop::WithoutThisStep)
+                sent.await?.map(|()| Stop::WithoutThisStep(signal))
             }
             // The hosts may be hung.
-            (Stop::WithoutThisStep, _) if self.status.state == State::Stopped => {
+            (Stop::WithoutThisStep(signal), _) if self.status.state == State::Stopped => {
                 steer::check_saved(&self.status)?;
-                None
+                let is_due = signal == StopSignal::Interrupt && self.status.last_step.is_none();
+                is_due.then(|| {
+                    eprintln!("waiting for the code after the loop; Ctrl-C again stops at once");
+                    Stop::BeforeEpilogue
+                })
             }
             _ => Some(stop),
         })
