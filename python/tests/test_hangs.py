@@ -106,6 +106,16 @@ def test_a_sigterm_reaches_a_host_that_hangs_in_c_code(cluster: Cluster):
     cluster.until("it had left", has_left)
 
 
+def test_a_stop_for_lack_of_time_saves_although_an_evaluation_goes_on(cluster: Cluster):
+    launch(cluster, "--groups 2 --min-groups 2 --spares 0", "endless", FOREVER)
+    cluster.until("it was evaluating", (cluster.out / "struck").exists)
+    cluster.command("stop", "--preempt")
+    cluster.until("it had saved", lambda: "stopped cleanly after step 8" in cluster.output())
+    (cluster.out / "released").touch()
+    cluster.finish()
+    assert cluster.export()["weight"].item() == -8
+
+
 def test_ctrl_c_in_an_evaluation_leads_to_the_code_after_an_endless_loop(cluster: Cluster):
     launch(cluster, "--groups 2 --min-groups 2 --spares 0", "endless", 0)
     cluster.until("it was evaluating", (cluster.out / "struck").exists)

@@ -66,6 +66,11 @@ impl RunState {
         self.endings.ended_by.filter(|_| self.ending.is_some() || self.is_job_ending())
     }
 
+    /// Whether the stop that is under way began because the job's time is running out.
+    pub(crate) fn is_preempted(&self) -> bool {
+        self.endings.stop_after.is_some() && self.endings.is_preempted
+    }
+
     /// Whether a stop is under way only because the hosts were told to leave.
     pub fn is_job_ending(&self) -> bool {
         self.endings.stop_after.is_some() && !self.endings.is_operators_stop

@@ -19,6 +19,8 @@ use crate::{
 /// For this long after a stop has begun, it waits for a pass that the next job can be compared with.
 /// An operator's stop waits a step longer.
 const NEXT_PASS_WAIT: Duration = Duration::from_secs(10);
+/// A job that is ending stops without a step that has waited this long for the script's own code.
+const EVALUATION_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Stop {
@@ -78,7 +80,9 @@ impl Stop {
             let is_paused = view.is_paused()
                 || run_state.reviews().awaits_data
                 || run_state.stored_sums().lacks_disk();
-            return (is_paused || is_due).then_some(stop);
+            let is_out_of_time = view.timing().evaluated() > EVALUATION_WAIT
+                && (run_state.is_preempted() || is_job_ending(cx));
+            return (is_paused || is_due || is_out_of_time).then_some(stop);
         }
         let vote = verification.last_vote(cx);
         let is_settled = vote.is_some();
