@@ -29,6 +29,7 @@ from spareline.integrations.hooks import replaced, scripts_hooks
 from spareline.integrations.lightning import logs
 from spareline.integrations.lightning.folders import Folders
 from spareline.integrations.lightning.loop import Loop
+from spareline.integrations.lightning.splits import draw_as_in_fit
 from spareline.integrations.lightning.start_hooks import from_rank_zero, share_statistics
 from spareline.integrations.lightning.support import (
     can_rename,
@@ -109,6 +110,7 @@ class _Strategy(Strategy):
                 raise refusal("a process can call fit() only once", "start another run")
             check_trainer(trainer, is_sharded=self._is_sharded)
         super().setup_environment()
+        draw_as_in_fit(is_fit=trainer.state.fn == TrainerFn.FITTING)
         if self._loop is None:
             self._start.elect(trainer.default_root_dir)
             self._folders = self._folders or Folders(trainer)
