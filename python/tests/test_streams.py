@@ -692,6 +692,36 @@ def test_an_epoch_that_an_earlier_version_began_keeps_its_random_numbers(monkeyp
     assert second.facts == first.facts
 
 
+BY_PLACE = {
+    "skip": lambda it: it.skip(24),
+    "take": lambda it: it.shuffle(seed=1, buffer_size=8).take(SAMPLES - 24),
+    "index": lambda it: it.filter(lambda _, index: index >= 24, with_indices=True),
+}
+
+
+@pytest.mark.parametrize("choose", BY_PLACE.values(), ids=BY_PLACE)
+@pytest.mark.parametrize("kind", [DataLoader, StatefulDataLoader])
+def test_samples_that_are_held_out_by_their_place_are_not_trained_on(tmp_path, kind, choose):
+    streams.write_files(tmp_path)
+    loader = kind(choose(streams.hugging_face(tmp_path)), 2, collate_fn=streams.ids)
+    expected = torch.cat(list(loader)).sort().values
+    batches = (first := Host(loader, groups=2)).train(steps := len(expected) // 4)
+    assert torch.cat([it for step in batches for it in step]).sort().values.equal(expected)
+    assert first.points.of(1)
+    assert Host(loader, 2, first).load(1, steps - 1).equal(batches[-1][1])
+
+
+def test_a_stream_that_an_earlier_version_has_split_by_files_stays_so(tmp_path, monkeypatch):
+    streams.write_files(tmp_path)
+    loader = DataLoader(streams.hugging_face(tmp_path).skip(24), 2, collate_fn=streams.ids)
+    with monkeypatch.context() as patch:
+        patch.setattr(ResumePoints, "are_places_kept", False, raising=False)
+        batches = (first := Host(loader, groups=2)).train(25)
+    second = Host(loader, 2, first)
+    assert second.facts == first.facts
+    assert all(second.load(1, step).equal(batches[step][1]) for step in (24, 3))
+
+
 def test_a_stream_sees_what_updates_do_to_the_state():
     class Staged(IterableDataset):
         def __iter__(self):

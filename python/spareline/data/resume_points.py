@@ -51,6 +51,8 @@ class ResumePoint:
     since: int | None = None
     #: `Draws.counts`.
     draws: Sequence[int] | None = None
+    #: See `Stream.open`.
+    keeps_places: bool = False
 
     @property
     def is_direct(self) -> bool:
@@ -176,6 +178,12 @@ class ResumePoints:
         """Not in a stream that an earlier version has begun. All of a run's points agree on it."""
         point = self.of(min(self._complete, default=0))
         return point is None or point.draws is not None
+
+    @property
+    def are_places_kept(self) -> bool:
+        """Not in a stream that an earlier version has begun. All of a run's points agree on it."""
+        point = self.of(min(self._complete, default=0))
+        return point is None or point.keeps_places
 
     def of(self, group: int) -> ResumePoint | None:
         return ResumePoint.decode(self._complete.get(group, b""))

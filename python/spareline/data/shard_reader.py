@@ -32,13 +32,15 @@ class ShardReader:
         start: ResumePoint | None = None,
         *,
         counts_draws: bool = False,
+        keeps_places: bool = False,
     ) -> None:
         """Begins at `start`: by its state if it has one, or else by reading up to it.
 
-        A probe counts no draws, because the logs of existing runs have facts about its batches.
+        A probe has neither option, because the logs of existing runs have facts about its batches.
         """
         self._stream = stream
         self._counts_draws = counts_draws if start is None else start.draws is not None
+        self._keeps_places = keeps_places if start is None else start.keeps_places
         self.shard = shard if start is None else replace(shard, epoch=start.epoch)
         #: The number of the batch that `read` gives next.
         self.batch = 0 if start is None else start.batch
@@ -117,6 +119,7 @@ class ShardReader:
             state,
             self._since,
             self._draws.counts,
+            self._keeps_places,
         )
 
     def extend(self, point: ResumePoint, batch: object) -> ResumePoint:
@@ -194,7 +197,8 @@ class ShardReader:
         if lasting is None or self._since is None:
             self._since = None if lasting is None else shard.epoch - 1
         with workers_die_with_parent(), unshared_positions():
-            self._loader, self._offset = self._stream.open(shard, lasting), 0
+            self._loader = self._stream.open(shard, lasting, keeps_places=self._keeps_places)
+            self._offset = 0
             if start is not None and start.state and self._loader.stateful is not None:
                 self._loader.stateful.load_state_dict(load_state(start.state))
                 self._offset = start.offset

@@ -5,7 +5,7 @@ import inspect
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import islice
 from types import ModuleType
@@ -119,10 +119,15 @@ class Stream:
     def is_split_by_spareline(self) -> bool:
         return isinstance(self.source, DataLoader)
 
-    def open(self, shard: StreamShard, lasting: object = None) -> OpenLoader:
+    def open(
+        self, shard: StreamShard, lasting: object = None, *, keeps_places: bool = False
+    ) -> OpenLoader:
+        """With `keeps_places`, a dataset that picks samples by place is not split by files."""
         loader: Any
         if isinstance(self.source, DataLoader):
-            loader, has_all_shards = _split(self.source, shard, lasting, self.uncopied)
+            loader, has_all_shards = _split(
+                self.source, shard, lasting, self.uncopied, keeps_places
+            )
         else:
             loader, has_all_shards = self.source(shard), False
         if not getattr(loader, "in_order", True):
@@ -136,7 +141,7 @@ class Stream:
     def lasting(self, used: OpenLoader) -> object:
         """Its dataset, if the next epoch is to read that very one, as in plain PyTorch."""
         loader: Any = used.batches
-        if not used.has_all_shards or loader.num_workers:
+        if not used.has_all_shards or loader.num_workers or _is_hugging_face(loader.dataset):
             return None
         return None if _is_stateful(loader.dataset) and self._may_keep_a_seek else loader.dataset
 
@@ -189,15 +194,19 @@ def _first_samples(dataset: Iterable[Any]) -> str:
 
 
 def _split(
-    template: DataLoader[Any], shard: StreamShard, lasting: object, uncopied: Iterable[object]
+    template: DataLoader[Any],
+    shard: StreamShard,
+    lasting: object,
+    uncopied: Iterable[object],
+    keeps_places: bool,
 ) -> tuple[DataLoader[Any], bool]:
     """A copy of the user's loader, which is itself never read and so stays at its beginning."""
     dataset: Any = template.dataset
-    # Whoever has such a dataset has imported the package.
-    datasets = sys.modules.get("datasets")
-    is_hugging_face = datasets is not None and isinstance(dataset, datasets.IterableDataset)
-    if is_hugging_face:
-        dataset = _split_hugging_face(dataset, shard)
+    has_all_shards = True
+    if _is_hugging_face(dataset):
+        has_all_shards = keeps_places and _counts_samples(dataset._ex_iterable)
+        own = replace(shard, index=0, count=1) if has_all_shards else shard
+        dataset = _split_hugging_face(dataset, own)
     elif lasting is not None:
         dataset = lasting
     else:
@@ -211,7 +220,21 @@ def _split(
     torch_compat.forget_iterator(loader)
     if any(it.__module__.startswith("torchdata.") for it in type(loader).__mro__):
         loader.load_state_dict({})  # type: ignore[attr-defined]
-    return loader, not is_hugging_face
+    return loader, has_all_shards
+
+
+def _is_hugging_face(dataset: object) -> bool:
+    # Whoever has such a dataset has imported the package.
+    datasets = sys.modules.get("datasets")
+    return datasets is not None and isinstance(dataset, datasets.IterableDataset)
+
+
+def _counts_samples(link: Any) -> bool:
+    """Whether it has `skip`, `take` or `with_indices`, which would count in a shard's own files."""
+    if type(link).__name__ in ("SkipExamplesIterable", "TakeExamplesIterable"):
+        return True
+    inner = filter(None, [getattr(link, "ex_iterable", None), *getattr(link, "ex_iterables", ())])
+    return bool(getattr(link, "with_indices", False)) or any(map(_counts_samples, inner))
 
 
 def _split_hugging_face(dataset: Any, shard: StreamShard) -> Any:
