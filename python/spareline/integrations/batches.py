@@ -2,10 +2,13 @@
 
 import copy
 import math
+import sys
 from collections.abc import Callable, Iterator
+from itertools import islice
 from typing import Any, cast
 
 from torch.utils.data import (
+    BatchSampler,
     DataLoader,
     DistributedSampler,
     IterableDataset,
@@ -15,7 +18,7 @@ from torch.utils.data import (
 
 from spareline.data.loader import COUNTS_EPOCHS
 from spareline.data.microbatches import Microbatches
-from spareline.data.stream import Stream
+from spareline.data.stream import Stream, StreamShard
 from spareline.errors import refusal
 from spareline.world import data_parallel_size
 
@@ -65,7 +68,20 @@ class TrainingData:
 
     def __iter__(self) -> Iterator[Any]:
         """The trainer's own loop gets nothing, because the run decides which batch comes next."""
-        return iter(())
+        caller = sys._getframe(1).f_globals.get("__name__", "")
+        return iter(()) if caller.startswith("lightning.") else self._share()
+
+    def _share(self) -> Iterator[Any]:
+        """What a hook gets: as under DDP, one rank's batches. All groups have the same."""
+        rank = getattr(self.sampler, "rank", 0) % self._size
+        if isinstance(self.dataset, IterableDataset):
+            whole = Stream(self.loader).open(StreamShard(0, 1, 0, 0)).batches
+            return islice(whole, rank, None, self._size)
+        loader, shuffle = copy.copy(self.loader), type(self.loader.sampler) is RandomSampler
+        sampler = DistributedSampler[Any](self.dataset, self._size, rank, shuffle=shuffle)
+        batches = BatchSampler(sampler, self.batch_size, loader.drop_last)
+        vars(loader).update(batch_sampler=batches, persistent_workers=False)
+        return iter(loader)
 
     def source(self, *, counts_epochs: bool) -> DataLoader[Any] | Stream:
         """A source for `Run.train`, each of whose batches is a step's list of micro-batches."""
