@@ -3,7 +3,9 @@
 import lightning.pytorch as pl
 import pytest
 import torch
-from torch.utils.data import DataLoader, IterableDataset, random_split
+from datasets import Dataset
+from datasets.distributed import split_dataset_by_node
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, random_split
 
 import lightning_script as script
 from spareline.integrations.batches import TrainingData
@@ -65,3 +67,35 @@ def test_lightning_itself_reads_no_training_batch(monkeypatch, tmp_path):
     monkeypatch.setattr(TrainingData, "_share", lambda _: pytest.fail("read"), raising=False)
     trainer = script.build(SparelineStrategy(), tmp_path, max_steps=2, val_check_interval=2)
     script.fit(trainer, script.Classifier(), DataLoader(Counting(), script.BATCH_SIZE))
+
+
+class ByRank(script.Classifier):
+    def train_dataloader(self):
+        assert not self.trainer.is_global_zero
+        return self._own(script.points())
+
+    def val_dataloader(self):
+        return self._own(script.points(16))
+
+    def _own(self, data):
+        sampler = DistributedSampler(data, self.trainer.world_size, self.global_rank)
+        return DataLoader(data, script.BATCH_SIZE, sampler=sampler)
+
+    def on_sanity_check_start(self):
+        assert self.global_rank == 1
+
+
+def test_a_process_that_is_not_the_main_one_may_split_by_its_rank(monkeypatch, tmp_path):
+    monkeypatch.setenv("SPARELINE_SLOT", "g1r0")
+    monkeypatch.setattr("spareline.integrations.start.Start.await_note", lambda *_: None)
+    trainer = script.build(SparelineStrategy(), tmp_path, max_steps=2)
+    trainer.fit(ByRank())
+    assert trainer.global_step == 2
+
+
+def test_a_split_by_node_in_a_world_of_one_leaves_a_stream_whole(monkeypatch):
+    monkeypatch.setenv("SPARELINE_GROUPS", "1")
+    whole = Dataset.from_dict({"id": range(8)}).to_iterable_dataset(num_shards=2)
+    loader = DataLoader(split_dataset_by_node(whole, rank=1, world_size=1), 8)
+    (batch,) = TrainingData(loader, accumulation=1, ranks=1)
+    assert batch["id"].tolist() == list(range(8))

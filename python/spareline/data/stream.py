@@ -245,7 +245,10 @@ def _split_hugging_face(dataset: Any, shard: StreamShard) -> Any:
         )
     from datasets.distributed import split_dataset_by_node  # type: ignore[import-untyped]
 
-    return split_dataset_by_node(dataset, rank=shard.index, world_size=shard.count)
+    own = split_dataset_by_node(dataset, rank=shard.index, world_size=shard.count)
+    # The script may have split it by Lightning's rank, which can be 1 in a world of one.
+    own._distributed = replace(own._distributed, rank=shard.index)
+    return own
 
 
 def _deep_copy(dataset: object, uncopied: Iterable[object]) -> Any:

@@ -29,7 +29,7 @@ from spareline.integrations.hooks import replaced, scripts_hooks
 from spareline.integrations.lightning import logs
 from spareline.integrations.lightning.folders import Folders
 from spareline.integrations.lightning.loop import Loop
-from spareline.integrations.lightning.splits import draw_as_in_fit
+from spareline.integrations.lightning.splits import around_splits_by_rank, draw_as_in_fit
 from spareline.integrations.lightning.start_hooks import from_rank_zero, share_statistics
 from spareline.integrations.lightning.support import (
     can_rename,
@@ -324,6 +324,7 @@ class SparelineStrategy(_Strategy, SingleDeviceStrategy):
     strategy_name = "spareline"
     #: Without this, Lightning would drop `sync_dist` from each call of `self.log`.
     is_distributed = True
+    _is_splitting_data = False
 
     def __init__(self) -> None:
         super().__init__()
@@ -335,6 +336,7 @@ class SparelineStrategy(_Strategy, SingleDeviceStrategy):
         connector = self._trainer._accelerator_connector
         self._shuffles |= connector.use_distributed_sampler
         connector.use_distributed_sampler = False
+        around_splits_by_rank(self._trainer, self._as_only_rank)
         owners = self.lightning_module, self._trainer.datamodule
         if any(is_overridden("prepare_data", each) for each in owners if each is not None):
             # Any process may be the first on its machine, so all call `prepare_data`, in turn.
@@ -344,7 +346,17 @@ class SparelineStrategy(_Strategy, SingleDeviceStrategy):
 
     def _show_rank(self, is_main: bool) -> None:
         super()._show_rank(is_main)
-        self.global_rank = 0 if is_main else 1
+        self.global_rank = 0 if is_main or self._is_splitting_data else 1
+
+    @contextmanager
+    def _as_only_rank(self) -> Iterator[None]:
+        """A rank of 1 keeps a process from logging, but has no data in a world of one."""
+        try:
+            with replaced(self, "_is_splitting_data", True):
+                self.global_rank = 0
+                yield
+        finally:
+            self.global_rank = 0 if self.is_global_zero else 1
 
 
 class SparelineModelParallelStrategy(_Strategy, ModelParallelStrategy):
