@@ -1,5 +1,7 @@
 """The script's own code must find a trainer's data as it does under DDP."""
 
+import csv
+
 import lightning.pytorch as pl
 import pytest
 import torch
@@ -99,3 +101,10 @@ def test_a_split_by_node_in_a_world_of_one_leaves_a_stream_whole(monkeypatch):
     loader = DataLoader(split_dataset_by_node(whole, rank=1, world_size=1), 8)
     (batch,) = TrainingData(loader, accumulation=1, ranks=1)
     assert batch["id"].tolist() == list(range(8))
+
+
+def test_what_the_first_epochs_start_logs_is_kept(tmp_path):
+    trainer = script.build(SparelineStrategy(), tmp_path, max_steps=2)
+    script.fit(trainer, script.Classifier("epoch"))
+    with (tmp_path / "lightning_logs/version_0/metrics.csv").open() as file:
+        assert [row["step"] for row in csv.DictReader(file) if row["lr-AdamW"]] == ["0"]

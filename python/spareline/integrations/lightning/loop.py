@@ -669,6 +669,9 @@ class Loop:
         try:
             with replaced(self, "is_running", False):
                 yield
+            # Its election reopens the logs, and would drop what they have not written.
+            for logger in self._trainer.loggers if self._start.is_main else ():
+                logger.save()
         finally:
             self._set_main(False)
 
