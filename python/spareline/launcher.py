@@ -108,6 +108,9 @@ def _die_with(launcher: str) -> None:
 
 def _report_exit(pid: int) -> None:
     if os.getpid() == pid:
+        # The script's set-up may list or open the data, long before a batch is loaded.
+        if any(isinstance(it, OSError) for it in _causes(getattr(sys, "last_value", None))):
+            report("lacks_data")
         report("exiting")
 
 

@@ -99,11 +99,13 @@ def test_a_script_that_can_load_nothing_from_the_start_fails_at_once(cluster: Cl
     assert "no such shard" in cluster.output()
 
 
-@pytest.mark.parametrize("fails_in", ["warm-up", "set-up"])
+@pytest.mark.parametrize("fails_in", ["warm-up", "set-up", "listing"])
 def test_a_job_outlasts_an_outage_in_which_all_workers_restart(cluster: Cluster, fails_in: str):
-    """The leader hears of the first outage from nobody. In the second, `Run` is never reached."""
+    """The leader hears only of the second outage. In the last two, `Run` is never reached."""
     outage, script = cluster.out / "outage", cluster.out / "train.py"
     set_up = f"import os\nassert not os.path.exists({str(outage)!r})\n" * (fails_in == "set-up")
+    if fails_in == "listing":
+        set_up = f"import os, spareline\nif os.path.exists({str(outage)!r}): os.listdir('away')\n"
     script.write_text(set_up + SCRIPT.read_text())
     cluster.launch(f"--groups 1 --spares 0 {OPTIONS}", script, cluster.out, "function", "key")
     cluster.train(groups=1, steps=20)
