@@ -140,6 +140,17 @@ def test_a_refused_rewind_leaves_what_an_upgrade_needs(cluster: Cluster):
     assert (cluster.dir / "nodes/c0/stopped.cbor").exists()
 
 
+def test_a_refused_setting_is_not_kept(cluster: Cluster):
+    (script := cluster.out / "train.py").write_text("raise SystemExit(1)")
+    cluster.launch("--coordinators 1 --groups 1 --hosts-per-group 2", script)
+    cluster.finish(1)
+    before = (cluster.dir / "run.toml").read_text()
+    for key in ["hosts_per_domain", "bad_coordinator_disks"]:
+        cluster.launch(f"--set {key}=2", script)
+        cluster.finish(2)
+        assert (cluster.dir / "run.toml").read_text() == before
+
+
 def test_a_job_does_not_take_back_a_stop_although_its_leader_has_restarted(cluster: Cluster):
     cluster.launch("--coordinators 1", script := write_script(cluster))
     cluster.train(groups=2)

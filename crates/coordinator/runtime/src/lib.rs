@@ -41,6 +41,6 @@ pub use first_origin::first_origin;
 pub use grown::resized_groups;
 pub use place::{assume_former_place, check_place};
 pub use secured::check_secured;
-pub use server::{Config, Error, Server};
+pub use server::{Config, Error, Server, check_bad_disks};
 pub use spareline_monitor::status;
 pub use upgrade::check_upgrade;

@@ -179,21 +179,22 @@ impl Config {
             let cause = format!("{} is not one of the run's coordinators", self.name);
             Refusal::new(cause, format!("pass one of these as --name: {}", names.join(", ")))
         })?;
-        let tolerable = spareline_consensus::Config::bad_disks_range(names.len() as u32);
-        if let Some(wanted) = self.spec.bad_coordinator_disks.filter(|it| !tolerable.contains(it)) {
-            let (least, most) = tolerable.into_inner();
-            return Err(Refusal::new(
-                format!(
-                    "bad_coordinator_disks is {wanted}, but the run has {} coordinators",
-                    names.len()
-                ),
-                format!(
-                    "set it between {least} and {most}; five coordinators tolerate two bad disks"
-                ),
-            ));
-        }
+        check_bad_disks(&self.spec, names.len())?;
         Ok(Peers::new(me, self.spec.name.clone(), self.coordinators.clone().into_iter().collect()))
     }
+}
+
+/// Refuses a `bad_coordinator_disks` that so many coordinators cannot tolerate.
+pub fn check_bad_disks(spec: &RunSpec, coordinators: usize) -> Result<(), Refusal> {
+    let tolerable = spareline_consensus::Config::bad_disks_range(coordinators as u32);
+    let Some(wanted) = spec.bad_coordinator_disks.filter(|it| !tolerable.contains(it)) else {
+        return Ok(());
+    };
+    let (least, most) = tolerable.into_inner();
+    Err(Refusal::new(
+        format!("bad_coordinator_disks is {wanted}, but the run has {coordinators} coordinators"),
+        format!("set it between {least} and {most}; five coordinators tolerate two bad disks"),
+    ))
 }
 
 fn resolve(address: &str) -> Result<SocketAddr, Refusal> {

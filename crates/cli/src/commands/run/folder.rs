@@ -11,7 +11,8 @@ use anyhow::Context;
 use serde_json::Value;
 use spareline_coordinator::{
     admin::{Span, write_steps},
-    assume_former_place, check_place, check_secured, check_upgrade, first_origin, resized_groups,
+    assume_former_place, check_bad_disks, check_place, check_secured, check_upgrade, first_origin,
+    resized_groups,
 };
 use spareline_node::{
     local::{Listing, Port},
@@ -79,6 +80,7 @@ impl RunFolder {
         match &before.run {
             Some(earlier) => {
                 check_same_run(earlier, &spec)?;
+                check_bad_disks(&spec, before.coordinators.len())?;
                 args.from_store.check(earlier.origin.as_ref(), &path).await?;
                 check_new_store(earlier, &spec, before.run_id.as_deref()).await?;
                 config::check_store(spec.store.as_deref())?;
@@ -289,6 +291,7 @@ fn check_same_run(before: &RunSpec, now: &RunSpec) -> Result<(), Refusal> {
             ("run-name", spec.name.clone()),
             ("groups", spec.groups.to_string()),
             ("hosts-per-group", spec.hosts_per_group.to_string()),
+            ("set hosts_per_domain", spec.hosts_per_domain.to_string()),
             ("seed", spec.seed.to_string()),
         ]
     };
