@@ -98,8 +98,9 @@ impl Run {
             format!("groups is {}, not between 1 and {GROUPS_MAX}", self.groups)
         } else if !(1..=RANKS_MAX).contains(&self.ranks) {
             format!("ranks is {}, not between 1 and {RANKS_MAX}", self.ranks)
-        } else if !(1..=self.groups).contains(&self.min_groups) {
-            format!("min_groups is {}, not between 1 and {}", self.min_groups, self.groups)
+        } else if !(1..=GROUPS_MAX).contains(&self.min_groups) {
+            // A resize may have added to the groups that the run began with.
+            format!("min_groups is {}, not between 1 and {GROUPS_MAX}", self.min_groups)
         } else if parameters.is_some_and(|count| !(1..=1 << 32).contains(&count)) {
             "parameters is not between 1 and 2^32".to_owned()
         } else {

@@ -18,6 +18,9 @@ fn the_exit_code_tells_a_sound_run_from_a_broken_one_and_from_bad_input() {
     assert!(output(dir, &format!("{audit} --seed 7"), 0).contains("skipped"));
     assert!(dir.join("report.json").exists() && dir.join("report.html").exists());
     assert!(output(dir, &format!("{audit} --seed 8"), 1).contains("BROKEN"));
+    // A run may grow beyond its first size, and then need more groups than it began with.
+    let grown = audit.replace("--min-groups 1", "--min-groups 2");
+    assert!(output(dir, &format!("{grown} --seed 7"), 1).contains("step 1 has groups [0]"));
     assert!(output(dir, "audit .", 2).contains("hint: "));
     fs::write(history.join("h1.jsonl"), r#"{"t":1,"index":2,"event":"truncated"}"#).unwrap();
     assert!(output(dir, &format!("{audit} --seed 7"), 2).contains("reached its limit"));
