@@ -54,7 +54,7 @@ class Connection:
     ) -> None:
         """A host that has no model yet passes no parameters and no facts."""
         options = _native.Options(
-            coordinators=required("COORDINATORS").split(","),
+            coordinators=[it.strip() for it in required("COORDINATORS").split(",")],
             name=host_name(),
             domain=setting("DOMAIN") or socket.gethostname(),
             machine=setting("MACHINE") or socket.gethostname(),

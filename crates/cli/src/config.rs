@@ -131,10 +131,10 @@ pub fn check_addresses(coordinators: &BTreeMap<String, String>) -> Result<(), Re
 
 /// Refuses what is not `host:port`. The name is looked up at each dial, as it may appear later.
 fn check_address(address: &str) -> Result<(), Refusal> {
+    let is_host =
+        |it: &str| !it.is_empty() && !it.contains(|c: char| c.is_whitespace() || c == '/');
     match address.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|p| p > 0) => {
-            Ok(())
-        }
+        Some((host, port)) if is_host(host) && port.parse::<u16>().is_ok_and(|p| p > 0) => Ok(()),
         _ => Err(Refusal::new(
             format!("`{address}` is not a coordinator's address"),
             "write a host and a port, as in 10.0.0.1:7400",

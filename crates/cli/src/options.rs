@@ -155,10 +155,10 @@ fn named(entries: &[String]) -> Result<BTreeMap<String, String>, Refusal> {
     let mut coordinators = BTreeMap::new();
     for (position, entry) in entries.iter().enumerate() {
         let (name, address) = match entry.split_once('=') {
-            Some((name, address)) => (name.to_owned(), address),
+            Some((name, address)) => (name.trim().to_owned(), address),
             None => (format!("c{position}"), entry.as_str()),
         };
-        if coordinators.insert(name.clone(), address.to_owned()).is_some() {
+        if coordinators.insert(name.clone(), address.trim().to_owned()).is_some() {
             let cause = format!("--coordinators names {name} twice");
             return Err(Refusal::new(cause, "give each coordinator a name of its own"));
         }
@@ -182,5 +182,14 @@ mod tests {
     fn two_coordinators_at_one_address_are_refused() {
         let refusal = named(&["a:1".into(), "b:1".into(), "a:1".into()]).unwrap_err();
         assert_eq!(refusal.cause, "the coordinators c0 and c2 both have the address a:1");
+    }
+
+    #[test]
+    fn an_address_loses_its_blanks_or_is_refused() {
+        let named = |list: &str| super::named(&Vec::from_iter(list.split(',').map(Into::into)));
+        assert_eq!(named("a:1, c1 = b:2, c:3 ").unwrap(), named("a:1,b:2,c:3").unwrap());
+        for list in ["a:1 b:2", "http://a:1"] {
+            assert!(named(list).is_err(), "{list}");
+        }
     }
 }
