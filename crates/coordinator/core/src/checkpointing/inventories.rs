@@ -22,6 +22,8 @@ pub struct Inventories {
     troubles: BTreeMap<HostId, String>,
     /// When each host last failed or was slow.
     failed_at: BTreeMap<HostId, Now>,
+    /// When each host's disk was last found to finish no write. A slow link says nothing of that.
+    hung_at: BTreeMap<HostId, Now>,
     /// Increases whenever an inventory is added or forgotten.
     pub version: u64,
 }
@@ -157,6 +159,15 @@ impl Inventories {
 
     pub fn quarantine(&mut self, now: Now, host: HostId) {
         self.failed_at.insert(host, now);
+    }
+
+    pub fn note_hang(&mut self, now: Now, host: HostId) {
+        self.hung_at.insert(host, now);
+        self.quarantine(now, host);
+    }
+
+    pub fn seems_hung(&self, now: Now, host: HostId) -> bool {
+        self.hung_at.get(&host).is_some_and(|&at| now < at + Timeouts::DISK_QUARANTINE)
     }
 
     pub fn is_quarantined(&self, now: Now, host: HostId) -> bool {

@@ -317,7 +317,10 @@ impl Rig {
     }
 
     pub fn check_copies(&self, PlacedShard { shard, holders }: &PlacedShard) {
-        assert_eq!(holders.len(), self.hosts.len().min(2));
+        // The store stands in for a stuck host in a stop, or if there is no other.
+        let has_no_taker =
+            !self.stuck.is_empty() && (self.stopping || self.stuck.len() + 1 == self.hosts.len());
+        assert!(holders.len() == self.hosts.len().min(2) || holders.len() == 1 && has_no_taker);
         assert!(holders.iter().all(|host| self.shard_stores[host.index()].shards.contains(shard)));
         if let [a, b] = holders[..] {
             let [a, b] = [a, b].map(|host| self.hosts[host.index()]);

@@ -69,6 +69,39 @@ fn a_stuck_host_is_left_out_within_seconds() {
 }
 
 #[test]
+fn a_stop_saves_in_time_whichever_disk_of_a_small_run_hangs() {
+    for (groups, parameters, is_known) in
+        [(2, 1000, false), (2, 1 << 30, false), (3, 1000, false), (2, 1 << 30, true)]
+    {
+        for hung in 0..groups as usize {
+            let mut rig = Rig::new(groups, 1);
+            rig.parameters = parameters;
+            rig.run_to(5);
+            rig.stuck.push(hung);
+            if is_known {
+                rig.checkpoint_manager.on_hung_disk(rig.now, HostId(hung as u32));
+            }
+            (rig.paused, rig.stopping) = (true, true);
+            rig.checkpoint_manager.request_save();
+            rig.wait(if is_known { 5 } else { 70 });
+            assert!(rig.complete.contains(&5), "{groups} groups, {parameters} parameters, h{hung}");
+        }
+    }
+}
+
+#[test]
+fn the_only_other_disk_hangs_and_no_save_takes_longer_than_the_last() {
+    let mut rig = Rig::new(2, 1);
+    rig.run_to(5);
+    rig.stuck.push(1);
+    rig.run_to(2000);
+    for step in (3000..=10_000).step_by(1000) {
+        rig.run_to(step);
+        assert!(rig.durable.last() > Some(&(step - 1000)), "{step}: {:?}", rig.durable);
+    }
+}
+
+#[test]
 fn a_snapshot_that_differs_from_the_log_never_completes() {
     let mut rig = Rig::new(4, 2);
     rig.flipped.push(2);

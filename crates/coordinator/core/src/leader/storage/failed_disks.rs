@@ -57,6 +57,8 @@ struct Failure {
 #[derive(Debug, Default)]
 pub(crate) struct DiskFailures {
     failing: BTreeMap<HostId, Failure>,
+    /// When each of these disks was first and last late with a file. It has finished none since.
+    idle: BTreeMap<HostId, (Now, Now)>,
     unstored: Option<Unstored>,
     next_move_at: Now,
     pub(super) first_copies: FirstCopies,
@@ -66,6 +68,14 @@ impl DiskFailures {
     pub fn on_report(&mut self, view: View, host: HostId, report: &SumReport) {
         let now = view.now;
         self.first_copies.on_report(view, host, report);
+        match *report {
+            SumReport::Writing(file) if !is_first_copy(view, host, file) => {
+                self.idle.entry(host).or_insert((now, now)).1 = now;
+            }
+            SumReport::NotWritten(..) => _ = self.idle.entry(host).and_modify(|it| it.1 = now),
+            SumReport::Written { .. } => _ = self.idle.remove(&host),
+            _ => {}
+        }
         match *report {
             SumReport::Writing(file) if is_first_copy(view, host, file) => {}
             SumReport::NotWritten(step, _) | SumReport::Writing(SumFile { step, .. }) => {
@@ -84,6 +94,12 @@ impl DiskFailures {
 
     pub fn has_failed_for(&self, now: Now, host: HostId, time: Duration) -> bool {
         self.failing.get(&host).is_some_and(|it| now >= it.since + time)
+    }
+
+    /// The hosts whose disks seem to hang.
+    pub fn hung(&self) -> impl Iterator<Item = HostId> {
+        let has_lasted = |&(first, last): &(Now, Now)| last >= first + FAILURE_LASTS_AFTER;
+        self.idle.iter().filter(move |it| has_lasted(it.1)).map(|it| *it.0)
     }
 
     /// Whether the round in flight waits for its retry, or for a disk to make that needless.

@@ -97,6 +97,9 @@ impl Storage {
     pub fn poll(&mut self, view: View) -> Vec<CheckpointAction> {
         self.sums.writes.observe(view);
         if self.durability.take_search(view) {
+            for host in self.disk_failures.hung() {
+                self.checkpoints.on_hung_disk(view.now, host);
+            }
             self.count_copies(view);
             if let Some(step) = self.durability.step_to_save(view, &self.sum_holders) {
                 self.checkpoints.request_save_from(step);
