@@ -16,3 +16,4 @@ Ids: 9c8-K70. It was a known issue. So was 9c8-K5, which has the same cause.
 A hold or a stop still gets its last two steps. We first allowed one, and a stop never ended. The test is `a_cut_off_group_without_a_store_waits_for_its_overdue_checkpoint`. It also checks that the state is `paused`, which at first it was not. None stages a full link. The cost is that pause, also if the only other disk hangs.
 
 **What stays.** A worker with no live peer and no store trains on, since a pause would bring no copy. With noisy kernels it waits once the gradient log has 10,000 steps. Until the deadline, [those that try to join a cut-off group are blamed](a-cut-off-group-outlasts-a-late-one.md). An upload still yields to gradients.
+The deadline is not in the log, so a new leader trains on for as long again (9c8-ledger-4). `a_new_leader_goes_on_waiting_for_an_overdue_checkpoint` is expected to fail. We have tried no fix.

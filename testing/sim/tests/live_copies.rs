@@ -225,3 +225,21 @@ fn a_cut_off_group_without_a_store_waits_for_its_overdue_checkpoint() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "9c8-ledger-4")]
+fn a_new_leader_goes_on_waiting_for_an_overdue_checkpoint() {
+    let mut shape = Shape { compute_time: SECOND * 2, ..with_store(2) };
+    shape.spec.store = None;
+    (shape.spec.timeouts.boot_wait, shape.spec.timeouts.final_save) = (MINUTE, SECOND * 10);
+    let mut world = at_step(shape, 1, 3);
+    let [lone, other] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+    world.inflict(Fault::Crash { node: other, disk: Disk::Kept, loses_power: false }, SECOND);
+    let cut = Fault::Cut { from: vec![other], to: vec![lone], is_one_way: false, severs: true };
+    world.inflict(cut, NEVER);
+    world.run_for(MINUTE * 2).unwrap();
+    assert!(!trains(&mut world, 1, SECOND * 10));
+    let node = world.leader().unwrap();
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, SECOND);
+    assert!(!trains(&mut world, 3, MINUTE), "9c8-ledger-4");
+}
