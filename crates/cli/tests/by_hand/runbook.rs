@@ -113,7 +113,7 @@ fn a_wait_for_a_resize_fails_once_the_run_has_stopped() {
 }
 
 #[test]
-fn a_pin_that_a_moved_store_lacks_is_reported() {
+fn a_pin_that_a_moved_store_lacks_is_reported_until_it_arrives() {
     let mut cluster = begun("");
     cluster.start(&HOSTS);
     hold_and_save(&cluster);
@@ -128,7 +128,7 @@ fn a_pin_that_a_moved_store_lacks_is_reported() {
     cluster.kill(&COORDINATORS);
     fs::rename(cluster.path("store"), cluster.path("new")).unwrap();
     let folder = format!("new/{}/step-{:012}", pin.run_id.unwrap(), pin.step.0);
-    fs::remove_dir_all(cluster.path(&folder)).unwrap();
+    fs::rename(cluster.path(&folder), cluster.path("late")).unwrap();
     let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
     fs::write(cluster.path("run.toml"), config.replace("'store'", "'new'")).unwrap();
 
@@ -138,4 +138,11 @@ fn a_pin_that_a_moved_store_lacks_is_reported() {
     cluster.start(&HOSTS);
     let warning = format!("checkpoint {} was not found", pin.step);
     cluster.until("it warns", |status| status.warnings.iter().any(|it| it.contains(&warning)));
+    cluster.run("checkpoint save --durable");
+
+    fs::rename(cluster.path("late"), cluster.path(&folder)).unwrap();
+    cluster.run("checkpoint save --durable");
+    cluster.until("it has found it", |status| {
+        status.current && !status.warnings.iter().any(|it| it.contains(&warning))
+    });
 }

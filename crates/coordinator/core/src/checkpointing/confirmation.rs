@@ -103,6 +103,10 @@ impl CheckpointManager {
             |it: &Checkpoint| it.on_disks || cluster.rewinds.resumes_at(step) == cluster.position;
         let doubt = match outcome {
             Outcome::Done => None,
+            // The copy of a moved store may still be under way, so each save and stop looks again.
+            Outcome::Missing(_) if is_unseen_in_store(cluster, step) => {
+                Some(CatalogEntry::Unanswered { step })
+            }
             Outcome::Missing(_) | Outcome::Damaged(_) => Some(CatalogEntry::Incomplete { step }),
             _ => cluster
                 .catalog
@@ -149,4 +153,8 @@ impl CheckpointManager {
             || self.is_reading_back(cluster);
         !self.is_confirming() && is_swept && !cluster.catalog.in_tier(Tier::Disks).any(is_owed)
     }
+}
+
+fn is_unseen_in_store(cluster: &ClusterView, step: Step) -> bool {
+    cluster.catalog.get(step).is_some_and(|it| it.unseen_in.contains(&Tier::Store))
 }

@@ -442,9 +442,11 @@ impl CheckpointManager {
             self.on_read(now, cluster, shard, &outcome);
             return self.on_scrubbed(now, shard, &outcome);
         }
+        let was_missed = |it: &Checkpoint| it.is_unanswered && it.unseen_in.contains(&Tier::Store);
         let is_sought = matches!(&job, Job::Confirm(it) if !self.unconfirmed.contains(&it.step));
+        let is_sought_again = matches!(&job, Job::Confirm(it) if cluster.catalog.get(it.step).is_some_and(was_missed));
         // A store is not failing if it lacks what it was never known to have.
-        if is_sought && matches!(outcome, Outcome::Missing(_)) {
+        if (is_sought || is_sought_again) && matches!(outcome, Outcome::Missing(_)) {
             self.store.note(now, host, &Outcome::Done);
         } else if !matches!(
             job,
