@@ -5,6 +5,7 @@ import copy
 import json
 import os
 import signal
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -192,6 +193,7 @@ torch.manual_seed(0)
 model = torch.nn.Linear(2, 2)
 
 def after_update(commit):
+    model.bias.data.add_(commit.stats["rows"].sum())
     with open(sys.argv[1], "a") as file:
         print(json.dumps([os.getpid(), commit.groups, commit.stats["rows"].tolist()]), file=file)
 
@@ -234,7 +236,9 @@ def test_a_row_by_the_batchs_id_is_its_own_after_a_resize(source: str):
     def apart(resized_groups: int | None, **stats: list[int]) -> dict[str, list[int]]:
         batch_id = spareline.BatchId(1, 7, 0, 2, 1, 0, resized_groups=resized_groups)
         tensors = {name: torch.tensor(it) for name, it in stats.items()}
-        moved = Rows(ast.walk(ast.parse(source))).apart(tensors, batch_id, own_row=2)
+        moved = Rows(ast.walk(ast.parse(source)), lambda _: True).apart(
+            tensors, batch_id, own_row=2
+        )
         return {name: it.tolist() for name, it in moved.items()}
 
     assert apart(None, keys=[0, 5, 0]) == {"keys": [0, 5, 0]}
@@ -242,6 +246,41 @@ def test_a_row_by_the_batchs_id_is_its_own_after_a_resize(source: str):
     for unclear in {"keys": [0, 5]}, {"other": [0, 5, 0]}:
         with pytest.raises(spareline.BadInputError, match=r"use run\.batch_group"):
             apart(3, **unclear)
+
+
+@pytest.mark.parametrize("use", ["logged", "queued", "looked up"])
+def test_only_a_row_that_trains_as_a_queue_is_moved(stub, monkeypatch, use: str):
+    def logged(commit) -> None:
+        print(commit.stats["rows"])
+        model.table.add_(commit.stats["other"])
+
+    def queued(commit) -> None:
+        model.table.add_(commit.stats["rows"])
+
+    def fill(batch) -> None:
+        model(batch).sum().backward()
+        (rows := torch.zeros(4))[run.batch_id.group] = 1
+        run.step(stats={"rows": rows, "other": torch.eye(4)[0]})
+
+    def look_up(batch) -> None:
+        fill(batch * model.table[run.batch_id.group])
+
+    def after_growing(self, stats, batch_id, _):
+        seen.append(apart(self, stats, replace(batch_id, resized_groups=3), 2))
+        return stats
+
+    apart, seen = Rows.apart, []
+    monkeypatch.setattr(Rows, "apart", after_growing)
+    (model := nn.Linear(1, 1)).register_buffer("table", torch.ones(4))
+    on_step = logged if use == "logged" else queued
+    run = spareline.Run(model, torch.optim.SGD(model.parameters()), on_step=on_step)
+    if use == "looked up":
+        with pytest.raises(spareline.BadInputError, match="the statistic 'rows'"):
+            run.train(look_up, lambda _: torch.randn(1), steps=2)
+    else:
+        run.train(fill, lambda _: torch.randn(1), steps=2)
+        rows = {name: int(it.argmax()) for name, it in seen[-1].items()}
+        assert rows == {"rows": 2 * (use == "queued"), "other": 0}
 
 
 QUEUE_WITH_EPOCHS = """

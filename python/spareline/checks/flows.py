@@ -73,6 +73,12 @@ class Flows:
         #: The symbols that training may read.
         self.used = self.sources_of(_TRAINING)
 
+    def trains_on(self, statistic: str) -> bool:
+        """Whether training may read this one of `Commit.stats`."""
+        symbols = {OF_DICT + statistic, *contents([OF_OBJECT + "stats"])}
+        is_read = self.trains_on_stats and not symbols.isdisjoint(self._computed)
+        return is_read or not self.scopes.search.is_complete
+
     def only_reports(self, node: ast.stmt) -> bool:
         """Whether what this statement reads goes only into logs and the figures of `run.step`."""
         kinds = ast.Assign, ast.AnnAssign, ast.AugAssign, ast.Expr, ast.If, ast.Assert, ast.Raise

@@ -1,12 +1,13 @@
-"""Gives each batch its own row in a statistic whose rows go by `batch_id.group`.
+"""Gives each batch its own row in a queue whose rows go by `batch_id.group`.
 
 That field chooses the samples, so it keeps the layout that the run began with, and after a resize
-several batches of a step share it. A tensor with more rows than that layout has groups is meant to
-have one for each batch. Any other may be meant for the sums of those shards, and is refused.
+several batches of a step share it. A statistic that only feeds logs stays as the script has filled
+it. One that training reads is a queue if it has more rows than that layout has groups, and nothing
+is looked up by that field. Any other may be meant for the sums of those shards, and is refused.
 """
 
 import ast
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 import torch
 from torch import Tensor
@@ -15,33 +16,39 @@ from spareline.data.batch import BatchId
 from spareline.heuristics import Check
 
 Stats = Mapping[str, Tensor | float | int]
+_FIELD = "batch_id.group"
 
 
 class Rows:
-    def __init__(self, source: Iterable[ast.AST]) -> None:
-        nodes = list(source)
+    def __init__(self, source: Iterable[ast.AST], is_trained_on: Callable[[str], bool]) -> None:
+        nodes, self._is_trained_on = list(source), is_trained_on
         attributes = {it.attr for it in nodes if isinstance(it, ast.Attribute)}
         # A script that knows of `batch_group` means the shards.
         is_meant = {"batch_id", "group"} <= attributes and "batch_group" not in attributes
-        assigned = [pair for node in nodes if is_meant for pair in _named_values(node)]
-        groups = {target for target, value in assigned if value.endswith("batch_id.group")}
-        places = (target.rstrip("]").partition("[") for target, _ in assigned)
-        indexed = ((tensor, index.partition(",")[0]) for tensor, _, index in places)
-        by_group = (it for it, row in indexed if row in groups or row.endswith("batch_id.group"))
-        tensors = {it.lstrip("(").partition(" := ")[0] for it in by_group}
-        #: Whether the script fills a row by that field at all.
-        self._are_by_group = bool(tensors) and Check.SHARED_ROWS.is_on
+        nodes = nodes if is_meant and Check.SHARED_ROWS.is_on else []
+        assigned = [pair for node in nodes for pair in _named_values(node)]
+        groups = {target for target, value in assigned if value.endswith(_FIELD)}
+        indexed = ((it, _row_of(it)) for it in nodes if isinstance(it, ast.Subscript))
+        by_group = [it for it, row in indexed if row in groups or row.endswith(_FIELD)]
+        #: The tensors in which the script fills a row by that field.
+        self._tensors = {_tensor_of(it) for it in by_group if isinstance(it.ctx, ast.Store)}
+        #: Whether it also has something for each shard, which such a statistic may update.
+        self._looks_up = any(_tensor_of(it) not in self._tensors for it in by_group)
         #: The statistics that the source shows to be such tensors.
-        self._known = {target for target, value in assigned if value in tensors}
+        self._known = {target: value for target, value in assigned if value in self._tensors}
 
     def apart(self, stats: Stats, batch_id: BatchId, own_row: int) -> Stats:
-        if not (self._are_by_group and (groups := batch_id.resized_groups)):
+        if not (self._tensors and (groups := batch_id.resized_groups)):
             return stats
-        moved = dict(stats)
-        for name, rows in stats.items():
-            if not (isinstance(rows, Tensor) and _filled_rows(rows) == [batch_id.group]):
+        moved, are_all_known = dict(stats), self._tensors <= set(map(self._known.get, stats))
+        for name in stats.keys() & self._known if are_all_known else stats:
+            rows = stats[name]
+            if not (isinstance(rows, Tensor) and self._is_trained_on(name)):
                 continue
-            if name in self._known and len(rows) > max(batch_id.groups, groups - 1):
+            if _filled_rows(rows) != [batch_id.group] or len(rows) < batch_id.groups:
+                continue
+            is_queue = name in self._known and not self._looks_up
+            if is_queue and len(rows) > max(batch_id.groups, groups - 1):
                 moved[name] = own = torch.zeros_like(rows)
                 own[own_row : own_row + 1] = rows[batch_id.group].detach()
             elif groups > batch_id.groups:
@@ -51,6 +58,14 @@ class Rows:
                     "use run.batch_group as the row, in a tensor that has one for each group",
                 )
         return moved
+
+
+def _tensor_of(node: ast.Subscript) -> str:
+    return ast.unparse(node.value.target if isinstance(node.value, ast.NamedExpr) else node.value)
+
+
+def _row_of(node: ast.Subscript) -> str:
+    return ast.unparse(node.slice).lstrip("(").partition(",")[0]
 
 
 def _named_values(node: ast.AST) -> Iterator[tuple[str, str]]:

@@ -78,13 +78,13 @@ class UnsavedVariables:
         self._script, self._state, self._entries, self._ignored = script, state, entries, ignored
         self._scopes = script.read()
         self._search = search = self._scopes.search
-        self.rows = Rows(it for each in self._scopes.all for it in each.nodes())
         self.is_complete = search.is_complete
         #: The attributes that a library's code may read in a pass or an update.
         self._of_libraries = _read_by_libraries(search, entries)
         saved = self._saved()
         seeds = {OF_MODULE + name for name in self._of_libraries}
         flows = Flows(self._scopes, saved.has_object, seeds)
+        self.rows = Rows((it for each in self._scopes.all for it in each.nodes()), flows.trains_on)
         self._reached = flows.reached
         self._used, self._order = flows.used, Order(flows)
         self._prefixes = {id(it): prefix for prefix, it in state.attributes.owners().items()}
