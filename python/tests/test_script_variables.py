@@ -402,6 +402,28 @@ def test_the_loss_of_an_inner_loop_may_decide_about_the_gradient(empty_in: int |
     assert run.current_step == (empty_in or 20)
 
 
+@pytest.mark.parametrize("weights", [[1.0, 0.5], list(torch.ones(2)), []])
+def test_an_inner_loop_may_leave_the_same_constant_in_each_pass(weights: list):
+    (model, run), weight = build(), 1.0
+    for batch in run.batches(ones, steps=20):
+        for weight in weights[: len(batch)]:
+            model(batch * weight).sum().backward()
+        (weight * model(batch).sum()).backward()
+        run.step()
+
+
+def test_an_inner_loop_that_never_runs_again_may_not_leave_its_first_loss():
+    (model, run), pieces = build(), [0]
+    spareline.host_local("pieces")
+    with pytest.raises(BadInputError, match="the variable `loss`"):
+        for batch in run.batches(ones, steps=20):
+            for _ in batch[: len(pieces)]:
+                loss = model(batch).sum().item()
+            (loss * model(batch).sum()).backward()
+            pieces.clear()
+            run.step()
+
+
 def renamed_into_the_gradient(model: torch.nn.Module, run: spareline.Run, size: float) -> None:
     for batch in run.batches(ones, steps=20):
         for piece in batch[: run.current_step == 10]:

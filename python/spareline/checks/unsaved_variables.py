@@ -96,6 +96,8 @@ class UnsavedVariables:
         self._latched: set[Variable] = set()
         #: Each pass must assign these a new object, and they had these when it began.
         self._renewed: dict[Variable, object] = {}
+        #: Those of them that no batch has filled, and that are still as after the first pass.
+        self._steady: dict[Variable, object] = {}
         #: The latest step in which this host has made a change that an earlier step must not see.
         self.changed_in = 0
         self._named_changed_in: int | None = None
@@ -151,6 +153,8 @@ class UnsavedVariables:
         carried = [it for it in self._first if it not in self._latched]
         found += (it for it in carried if it.is_opaque)
         if first_pass is not None:
+            filled = set(first_pass.kept_from_its_batch(self._scopes, self._reached, self._renewed))
+            self._steady = {it: _with_writes(it.read()) for it in self._renewed.keys() - filled}
             kept = first_pass.kept_from_its_batch(self._scopes, self._reached, carried)
             kept = (it for it in kept if not self._is_size_of_a_table(it))
             self._from_a_batch = self._names(it for it in kept if not self._is_in_state(it, saved))
@@ -196,7 +200,9 @@ class UnsavedVariables:
 
     def left_by_an_empty_loop(self) -> list[Finding]:
         """Call it at the end of a pass."""
-        return self._names(it for it, before in self._renewed.items() if it.read() is before)
+        self._steady = {k: v for k, v in self._steady.items() if is_same(_with_writes(k.read()), v)}
+        left = (it for it, before in self._renewed.items() if it.read() is before)
+        return self._names(it for it in left if it not in self._steady)
 
     def changed(self, step: int | None, *, by_pass: bool) -> list[Finding]:
         """Call it before each pass and at its end. `by_pass` tells which of the two it is."""
@@ -467,6 +473,12 @@ def _read_by_libraries(search: Search, entries: Sequence[object]) -> set[str]:
 def _is_torchs(owner: object, key: str) -> bool:
     """An optimizer notes in private flags which warnings it has given on this host."""
     return key in torch_compat.OPTIMIZER_NOTES and isinstance(owner, Optimizer)
+
+
+def _with_writes(value: object) -> tuple[object, int]:
+    if isinstance(value, Tensor) and not value.is_inference():
+        return value, torch_compat.count_writes(value)
+    return value, 0
 
 
 def _is_copy(before: object, now: object) -> bool:
