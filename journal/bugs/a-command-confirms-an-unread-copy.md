@@ -13,4 +13,4 @@ The disks keep theirs meanwhile. Two failed reads label the copy, and it is uplo
 
 **Cost.** Such a command reads a checkpoint once, within `store_mbit`. A stop's uploads go first, and others wait.
 
-**What stays.** An upload that has just ended is trusted. A pre-emption reads no older pin, since its time is short. A new leader does not go on with a pin's read. A launcher that has to look for itself compares sizes, because every machine would read the whole checkpoint.
+**What stays.** An upload that has just ended is trusted. A pre-emption begins no read of an older pin, and [ends any read in time](9c8-readback-1-a-read-outlasts-the-notice.md). A new leader does not go on with a pin's read. A launcher that has to look for itself compares sizes, because every machine would read the whole checkpoint.

@@ -243,3 +243,19 @@ fn a_new_leader_goes_on_waiting_for_an_overdue_checkpoint() {
     world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, SECOND);
     assert!(!trains(&mut world, 3, MINUTE), "9c8-ledger-4");
 }
+
+#[test]
+fn a_job_that_is_signalled_does_not_outstay_its_notice_to_read_the_store() {
+    let mut shape = with_store(2);
+    (shape.link_bytes_per_s, shape.ballast_bytes) = (Some(256 << 10), 3 << 20);
+    (shape.spec.checkpoint_every_steps, shape.spec.timeouts.notice) = (0, SECOND * 8);
+    let mut world = at_step(shape, 1, 1);
+    for command in [Command::Hold { after: None }, Command::Save] {
+        give(&mut world, command);
+        world.run_for(MINUTE).unwrap();
+    }
+    assert_eq!(world.run_until(MINUTE * 5, |it| shortfall(it).is_none()), Ok(true));
+    world.host_nodes().for_each(|node| world.inflict(Fault::Terminate(node), NEVER));
+    assert_eq!(world.run_until(SECOND * 8, has_ended), Ok(true));
+    assert_eq!(shortfall(&world), None);
+}

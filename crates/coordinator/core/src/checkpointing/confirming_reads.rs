@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use spareline_protocol::{Now, Outcome, Shard, Step};
+use spareline_protocol::{Job, Now, Outcome, Shard, Step};
 
 use super::{CheckpointManager, ClusterView};
 use crate::run_state::{CatalogEntry, Tier};
@@ -20,6 +20,17 @@ impl CheckpointManager {
         }
     }
 
+    /// Leaves it at the sizes, for a job whose time is running out. A read that has failed once goes on.
+    pub fn cut_reads_short(&mut self) {
+        let dropped = self.unread.extract_if(.., |_, is_doubted| !*is_doubted);
+        let dropped = BTreeSet::from_iter(dropped.map(|(shard, _)| shard));
+        if !dropped.is_empty() {
+            self.jobs.cancel(
+                |_, job| matches!(job, Job::Scrub { shard, .. } if dropped.contains(shard)),
+            );
+        }
+    }
+
     pub(super) fn is_being_read(&self, step: Step) -> bool {
         self.unread.keys().any(|it| it.id.step == step)
     }
@@ -32,9 +43,15 @@ impl CheckpointManager {
                 || proposals.has(&CatalogEntry::Seen { step, tier: Tier::Store })
         };
         self.unread.retain(|it, _| is_durable(it.id.step) || is_looked_for(it.id.step));
-        // A stop's uploads go first, since the store has nothing of them yet.
-        if self.unread.is_empty()
-            || cluster.stopping && self.upload.is_some()
+        if self.unread.is_empty() {
+            return;
+        }
+        if self.jobs.paced_reads(now).any(|shard| self.unread.contains_key(shard)) {
+            self.progress.at = now;
+        }
+        // A stop's uploads go first, since the store has nothing of them yet. So do a restore's downloads.
+        if cluster.stopping && self.upload.is_some()
+            || self.jobs.iter().any(|(_, job)| matches!(job, Job::Download { .. }))
             || !self.store.may_try(now)
         {
             return;

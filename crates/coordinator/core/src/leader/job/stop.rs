@@ -114,11 +114,16 @@ impl Stop {
         {
             return None;
         }
+        let is_pressed = (view.signalled().filter(|&it| view.is_alive(it)))
+            .any(|it| is_too_late_to_read(view, view.session(it).staying_at));
         cx.storage.checkpoints.request_save();
         let is_new = self.stopping_since.is_none();
         let is_store_settled = cx.with_cluster(|it, cluster| {
             if is_new {
                 it.begin_stop(cluster, !run_state.is_job_ending());
+            }
+            if is_pressed {
+                it.cut_reads_short();
             }
             it.has_settled_store(cluster)
         });
@@ -149,6 +154,11 @@ impl Stop {
             may_end.then(|| last_vote::stop(cx.view()))
         })
     }
+}
+
+/// Reading the store's copy back gets half of the notice. The upload that repairs one takes as long.
+pub(super) fn is_too_late_to_read(view: View, signalled_at: Now) -> bool {
+    view.now > signalled_at + view.timeouts().notice / 2
 }
 
 /// A hold does not wait for the step in flight if no disk takes its sum.

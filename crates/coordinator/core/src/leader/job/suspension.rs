@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use spareline_protocol::Now;
 
+use super::stop::is_too_late_to_read;
 use crate::{
     leader::{context::Context, verification::last_vote},
     run_state::Entry,
@@ -55,6 +56,9 @@ impl Suspension {
         // A run that has been held for long may have lost its checkpoint in the store unnoticed.
         if run_state.is_held() && !std::mem::replace(&mut self.has_asked_store, true) {
             cx.with_cluster(|it, cluster| it.confirm_store(cluster));
+        }
+        if is_too_late_to_read(cx.view(), since) {
+            cx.storage.checkpoints.cut_reads_short();
         }
         let is_saved = run_state.is_held()
             && cx.with_cluster(|it, cluster| !it.is_confirming() && it.is_saved(cluster));
