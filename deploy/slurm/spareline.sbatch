@@ -285,5 +285,6 @@ fi
 if [[ $verdict =~ \"store\":\{\"step\":[0-9] ]] &&
     [[ $status != 0 || $(term_of "$verdict") != "$(term_of "$found")" ||
         $verdict =~ \"(is_store_unchecked|is_confirming_store)\":true ]]; then
-    spareline checkpoint save --durable --timeout-s 60 >/dev/null || exit 1
+    # Reading a large checkpoint here would outlast the job.
+    spareline checkpoint save --durable --sizes-only --timeout-s 60 >/dev/null || exit 1
 fi

@@ -332,7 +332,7 @@ async fn stop(options: &Options, command: spareline_protocol::Command) -> anyhow
         let status = options.watch(|status| status.state == State::Stopped).await?;
         check_saved(&status)?;
         if may_be_unchecked(&before, &status) || status.checkpoints.is_confirming_store {
-            confirm_store(&options.cluster, &status).await?;
+            confirm_store(&options.cluster, &status, super::checkpoint::Depth::Bytes).await?;
         }
         eprintln!("{}: {}", status.state, status.summary);
     }

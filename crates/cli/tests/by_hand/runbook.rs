@@ -92,6 +92,23 @@ fn a_pin_of_a_damaged_checkpoint_that_only_the_store_has_fails() {
 }
 
 #[test]
+fn a_pin_reads_the_store_itself_if_no_host_is_running() {
+    let mut cluster = begun("");
+    cluster.start(&HOSTS);
+    hold_and_save(&cluster);
+    cluster.run("stop --wait");
+    let stopped = cluster.until("no host is left", |it| it.current && it.host_counts.live() == 0);
+    let pin = format!("checkpoint pin {}", stopped.step);
+    cluster.run(&pin);
+    damage(&cluster, &stopped);
+    cluster.run("checkpoint save --durable --sizes-only");
+    assert!(String::from_utf8_lossy(&cluster.try_run(&pin).stderr).contains("is damaged"));
+    assert!(
+        cluster.until("it answers", |it| it.current).checkpoints.shortfall(stopped.step).is_some()
+    );
+}
+
+#[test]
 fn a_copy_in_the_store_that_verify_finds_damaged_is_made_again() {
     let mut cluster = begun("");
     cluster.start(&HOSTS);

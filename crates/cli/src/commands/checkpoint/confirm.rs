@@ -2,7 +2,7 @@
 
 use anyhow::bail;
 use spareline_coordinator::status::{Condition, Status};
-use spareline_protocol::RunId;
+use spareline_protocol::{RunId, Step};
 use spareline_store::{RateLimit, Store, StoreError};
 
 use crate::options::Cluster;
@@ -18,35 +18,55 @@ pub fn may_be_unchecked(before: &Status, after: &Status) -> bool {
     has_no_live_host(before) || after.checkpoints.is_store_unchecked || after.term != before.term
 }
 
-/// Fails unless this process can read all of the status's newest checkpoint in the store.
-pub async fn confirm_store(cluster: &Cluster, status: &Status) -> anyhow::Result<()> {
+/// How closely a command looks at a checkpoint in the store.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Depth {
+    Sizes,
+    Bytes,
+}
+
+/// Fails unless this process finds all of the status's newest checkpoint in the store.
+pub async fn confirm_store(cluster: &Cluster, status: &Status, depth: Depth) -> anyhow::Result<()> {
+    look(store_location(cluster, status)?, status, depth).await
+}
+
+pub fn store_location(cluster: &Cluster, status: &Status) -> anyhow::Result<Option<String>> {
     let in_file = cluster.resolve()?.run.and_then(|spec| spec.store);
-    look(in_file.or(status.checkpoints.store_location.clone()), status, true).await
+    Ok(in_file.or(status.checkpoints.store_location.clone()))
+}
+
+pub fn run_id(status: &Status) -> Option<RunId> {
+    u64::from_str_radix(status.run_id.as_deref()?, 16).ok().map(RunId)
 }
 
 /// The same for a launcher, which finds the store where its hosts do. It compares only sizes, because
 /// every machine has one.
 pub async fn confirm_hosts_store(status: &Status) -> anyhow::Result<()> {
-    look(status.checkpoints.store_location.clone(), status, false).await
+    look(status.checkpoints.store_location.clone(), status, Depth::Sizes).await
 }
 
-async fn look(location: Option<String>, status: &Status, reads: bool) -> anyhow::Result<()> {
-    let run = status.run_id.as_deref().and_then(|id| u64::from_str_radix(id, 16).ok());
+pub async fn check_copy(
+    location: &str,
+    run: RunId,
+    step: Step,
+    depth: Depth,
+) -> Result<(), StoreError> {
+    let store = Store::open_unless_silent(location).await;
+    let store = store.map_err(|why| StoreError::Unavailable(why.cause))?;
+    let manifest = store.unless_silent(store.manifest(run, step)).await?;
+    store.unless_silent(store.check_shards(&manifest)).await?;
+    for shard in manifest.shards.iter().filter(|_| depth == Depth::Bytes) {
+        store.unless_silent(store.scrub(run, shard, &RateLimit::unlimited())).await?;
+    }
+    Ok(())
+}
+
+async fn look(location: Option<String>, status: &Status, depth: Depth) -> anyhow::Result<()> {
     let step = status.checkpoints.store.and_then(|tier| tier.step);
-    let (Some(location), Some(run), Some(step)) = (location, run.map(RunId), step) else {
+    let (Some(location), Some(run), Some(step)) = (location, run_id(status), step) else {
         return Ok(());
     };
-    let look = async {
-        let store = Store::open_unless_silent(&location).await;
-        let store = store.map_err(|why| StoreError::Unavailable(why.cause))?;
-        let manifest = store.unless_silent(store.manifest(run, step)).await?;
-        store.unless_silent(store.check_shards(&manifest)).await?;
-        for shard in manifest.shards.iter().filter(|_| reads) {
-            store.unless_silent(store.scrub(run, shard, &RateLimit::unlimited())).await?;
-        }
-        Ok(())
-    };
-    match look.await {
+    match check_copy(&location, run, step, depth).await {
         Ok(()) => {}
         // A store that has been deleted cannot be told from one that is not mounted here.
         Err(StoreError::Unavailable(why)) => bail!(

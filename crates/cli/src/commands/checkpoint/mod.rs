@@ -10,7 +10,7 @@ mod save;
 mod verify;
 
 pub use self::{
-    confirm::{confirm_hosts_store, confirm_store, has_no_live_host, may_be_unchecked},
+    confirm::{Depth, confirm_hosts_store, confirm_store, has_no_live_host, may_be_unchecked},
     origin::FromStore,
     verify::verify_without_hosts,
 };

@@ -3,8 +3,10 @@ use std::time::Duration;
 use anyhow::bail;
 use spareline_coordinator::{admin::Client, status::Detail};
 use spareline_protocol::{Command, PlanChange, Step};
+use spareline_store::StoreError;
 use tokio::time::{sleep, timeout};
 
+use super::confirm::{Depth, check_copy, has_no_live_host, run_id, store_location};
 use crate::{exit::Exit, options};
 
 const POLL_GAP: Duration = Duration::from_millis(100);
@@ -22,15 +24,45 @@ pub async fn pin(Args { step, cluster }: Args) -> anyhow::Result<Exit> {
     let client = cluster.client()?;
     client.command(Command::Plan(PlanChange::Pin(Step(step)))).await?;
     eprintln!("the checkpoint of step {step} is kept until it is unpinned");
-    match timeout(READ_WAIT_MAX, is_unreadable(&client, Step(step))).await {
+    let read = async {
+        read_without_hosts(&client, &cluster, Step(step)).await?;
+        is_unreadable(&client, Step(step)).await
+    };
+    match timeout(READ_WAIT_MAX, read).await {
         Ok(Ok(false)) => {}
         Ok(Ok(true)) => bail!(
-            "hosts cannot read its copy in the store, and the disks have none\n\n\
+            "its copy in the store cannot be read, and the disks have none\n\n\
              hint: `spareline checkpoint verify --step {step}` says why; repair it, or pin another"
         ),
-        _ => eprintln!("hosts have yet to read its copy in the store; the status warns of damage"),
+        _ => eprintln!(
+            "its copy in the store is not yet known to be sound; \
+             `spareline checkpoint verify --step {step}` reads it"
+        ),
     }
     Ok(Exit::Success)
+}
+
+/// If no host is running, this process reads the store's copy, and tells the run of damage.
+async fn read_without_hosts(
+    client: &Client,
+    cluster: &options::Cluster,
+    step: Step,
+) -> anyhow::Result<()> {
+    let status = client.status(Detail::Hosts).await?;
+    if has_no_live_host(&status)
+        && client.catalog().await?.get(step).is_some_and(|it| it.is_durable())
+        && let (Some(location), Some(run)) = (store_location(cluster, &status)?, run_id(&status))
+    {
+        match check_copy(&location, run, step, Depth::Bytes).await {
+            Err(StoreError::Damaged(why)) => {
+                eprintln!("its copy in the store is damaged: {why}");
+                client.command(Command::StoreDamaged(step)).await?;
+            }
+            // What is missing may only not be mounted here.
+            other => other?,
+        }
+    }
+    Ok(())
 }
 
 /// A pin has hosts read the store's copy. If that is damaged, they upload the one on their disks.

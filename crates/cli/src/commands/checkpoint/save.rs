@@ -12,7 +12,7 @@ use spareline_coordinator::{
 use spareline_protocol::{Command, PlanChange, PlanEvent, PlanEventKind, Refusal, Step};
 use tokio::time::{Instant, sleep};
 
-use super::{confirm_store, may_be_unchecked};
+use super::{Depth, confirm_store, may_be_unchecked};
 use crate::{exit::Exit, options};
 
 const POLL_GAP: Duration = Duration::from_millis(100);
@@ -29,6 +29,9 @@ pub struct Args {
     /// Wait until the store has it too
     #[arg(long)]
     durable: bool,
+    /// If no host can read the store's copy, only compare its files' sizes, and do not read it here
+    #[arg(long, requires = "durable")]
+    sizes_only: bool,
     /// Stop waiting after this long. The save goes on
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     timeout_s: u32,
@@ -52,7 +55,8 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     if args.durable {
         let after = client.status(Detail::Summary).await?;
         if may_be_unchecked(&status, &after) {
-            confirm_store(&args.cluster, &after).await?;
+            let depth = if args.sizes_only { Depth::Sizes } else { Depth::Bytes };
+            confirm_store(&args.cluster, &after, depth).await?;
         }
     }
     writeln!(io::stdout(), "{saved}")?;
