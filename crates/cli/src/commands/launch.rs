@@ -246,7 +246,8 @@ async fn supervise(
         }
         follow_rest(&mut at_rest, &status);
         // Hosts may have heard a leader that this launcher has not, and one that dies cannot say so.
-        let has_died = !is_draining && !status.current && exits.iter().any(|it| !it.1.success());
+        let is_mute = |&(index, exit): &(usize, _)| machine.nodes[index].has_died_mute(exit);
+        let has_died = !is_draining && !status.current && exits.iter().any(is_mute);
         at_rest.take_if(|it| has_died || machine.committed > it.step);
         if is_draining && is_news {
             deadline.check(Instant::now(), &status)?;

@@ -83,6 +83,7 @@ pub(super) struct Life {
     /// The script's process, if the node's own is only a wrapper.
     script: Option<Pid>,
     has_exited_itself: bool,
+    has_told_its_step: bool,
     /// For how many ticks its group has been known to lack a rank, after the run's end.
     pub doomed_ticks: u32,
     frozen_ticks: u32,
@@ -240,6 +241,14 @@ impl Node {
         self.has_exited_cleanly() && is_warm && !(is_released || is_dismissed || self.is_leaving)
     }
 
+    /// Whether its process has failed without saying how far the run has got. A scheduler's SIGTERM
+    /// is no failure, even if it gets to a wrapper before it gets to the launcher.
+    pub fn has_died_mute(&self, exit: ExitStatus) -> bool {
+        let term = Signal::TERM.as_raw();
+        let is_terminated = exit.signal() == Some(term) || exit.code() == Some(128 + term);
+        !(exit.success() || is_terminated || self.life.has_told_its_step)
+    }
+
     /// Takes in the new reports, and returns those that concern the terminal or the leader now.
     pub(super) fn read_reports(&mut self) -> Vec<Report> {
         let lines = self.reports.iter_mut().flat_map(|it| it.new_lines(!self.listing.alive));
@@ -274,6 +283,10 @@ impl Node {
                 Report::Exiting => self.life.has_exited_itself = true,
                 Report::Sigterm => self.life.has_had_sigterm = true,
                 Report::Released => self.life.is_released = true,
+                report @ Report::Committed(_) => {
+                    self.life.has_told_its_step = true;
+                    others.push(report);
+                }
                 report @ Report::Restart(_) => {
                     self.life.asks_for_restart = true;
                     others.push(report);
