@@ -3,11 +3,12 @@
 They are the flags of a signal's handler, or the times and counts by which `on_step` decides.
 """
 
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from copy import copy
 from datetime import date
 from functools import cache, partial
+from io import IOBase
 from numbers import Number
 from operator import is_
 from types import CellType, FunctionType, MethodType, ModuleType
@@ -18,15 +19,19 @@ from spareline.script import is_scripts_own
 _HOLDERS_MAX = 256
 _ITEMS_MAX = 10_000
 _MISSING = object()
+_Items = list | deque | set
 
 _is_scripts_own = cache(is_scripts_own)
 
 
 class Flags:
     def __init__(self, *, only_plain: bool = False) -> None:
+        """`only_plain` notes no objects, and nothing if a set or an iterator may lack an item."""
         self._only_plain = only_plain
         #: Each place that has changed, and what it had at first.
         self._earlier: dict[tuple[int, object], tuple[Any, object, object]] = {}
+        #: What the function has left in each list.
+        self._left: dict[int, object] = {}
 
     def __bool__(self) -> bool:
         return bool(self._earlier)
@@ -40,19 +45,23 @@ class Flags:
         try:
             yield
         finally:
-            for holder, before in found if is_wanted() else ():
-                now = _read(holder)
-                # Another thread may have changed any other global.
-                for key in names if "__builtins__" in now else before.keys() | now.keys():
-                    old, new = before.get(key, _MISSING), now.get(key, _MISSING)
-                    is_noted = not self._only_plain or (_is_plain(old) and _is_plain(new))
-                    if is_noted and not _is_same(holder, old, new):
-                        self._earlier.setdefault((id(holder), key), (holder, key, old))
+            changes = [*_changes(found, names)] if is_wanted() else []
+            if self._only_plain:
+                changed = [it[0] for it in changes if isinstance(it[0], set)]
+                is_used_up = changed or any(map(_is_a_librarys_iterator, holders))
+                changes = [] if is_used_up else changes
+            for holder, key, old, new in changes:
+                is_plain = isinstance(holder, _Items) or (_is_plain(old) and _is_plain(new))
+                if is_plain or not self._only_plain:
+                    self._earlier.setdefault((id(holder), key), (holder, key, old))
+                    self._left[id(holder)] = new
 
     @contextmanager
     def hidden(self) -> Iterator[None]:
         """The block finds them as they were at first. Those that it leaves so are set again."""
         places = [(*it, _read(it[0]).get(it[1], _MISSING)) for it in self._earlier.values()]
+        if self._only_plain:  # Another thread may have taken items since.
+            places = [it for it in places if not self._has_moved_on(it[0], it[3])]
         for holder, key, old, _ in places:
             _write(holder, key, old)
         try:
@@ -61,6 +70,21 @@ class Flags:
             for holder, key, old, new in places:
                 if _is_same(holder, old, _read(holder).get(key, _MISSING)):
                     _write(holder, key, new)
+
+    def _has_moved_on(self, holder: Any, now: object) -> bool:
+        return isinstance(holder, _Items) and not _is_same(holder, self._left[id(holder)], now)
+
+
+def _changes(
+    found: list[tuple[Any, dict[Any, Any]]], names: set[str]
+) -> Iterator[tuple[Any, Any, Any, Any]]:
+    for holder, before in found:
+        now = _read(holder)
+        # Another thread may have changed any other global.
+        for key in names if "__builtins__" in now else before.keys() | now.keys():
+            old, new = before.get(key, _MISSING), now.get(key, _MISSING)
+            if not _is_same(holder, old, new):
+                yield holder, key, old, new
 
 
 def _holders(function: object) -> tuple[list[Any], set[str]]:
@@ -80,12 +104,13 @@ def _holders(function: object) -> tuple[list[Any], set[str]]:
             reached += [it.__func__, it.__self__]
         elif isinstance(it, partial):
             reached += [it.func, *it.args, *it.keywords.values()]
-        elif isinstance(it, dict | list) and len(it) > _ITEMS_MAX:
+        elif isinstance(it, dict | _Items) and len(it) > _ITEMS_MAX:
             continue
-        elif isinstance(it, dict | list | CellType | type):
+        elif isinstance(it, _Items) or _is_a_librarys_iterator(it):
             holders.append(it)
-            named = (v for k, v in _read(it).items() if k in names or isinstance(it, CellType))
-            reached += [] if isinstance(it, list) else named
+        elif isinstance(it, dict | CellType | type):
+            holders.append(it)
+            reached += (v for k, v in _read(it).items() if k in names or isinstance(it, CellType))
         else:
             with suppress(TypeError):  # It has no attributes.
                 reached += [vars(type(it)).get("__call__"), vars(it), type(it)]
@@ -98,6 +123,10 @@ def _is_a_librarys(code: object) -> bool:
     return isinstance(code, FunctionType | type) and not _is_scripts_own(code.__module__)
 
 
+def _is_a_librarys_iterator(it: object) -> bool:
+    return isinstance(it, Iterator) and not isinstance(it, IOBase) and _is_a_librarys(type(it))
+
+
 def _is_plain(value: object) -> bool:
     return value is None or value is _MISSING or isinstance(value, Number | str | date)
 
@@ -107,13 +136,15 @@ def _read(holder: Any) -> dict[Any, Any]:
         with suppress(ValueError):
             return {"cell_contents": holder.cell_contents}
         return {}
-    if isinstance(holder, list):
-        return {"items": copy(holder)}
+    if isinstance(holder, _Items):
+        return {"items": list(holder)}
+    if _is_a_librarys_iterator(holder):
+        return {}
     return dict.copy(holder) if isinstance(holder, dict) else vars(holder).copy()
 
 
 def _is_same(holder: Any, old: Any, new: Any) -> bool:
-    if isinstance(holder, list):
+    if isinstance(holder, _Items):
         return len(old) == len(new) and all(map(is_, old, new))
     return old is new
 
@@ -121,6 +152,9 @@ def _is_same(holder: Any, old: Any, new: Any) -> bool:
 def _write(holder: Any, key: Any, value: Any) -> None:
     if isinstance(holder, list):
         holder[:] = value
+    elif isinstance(holder, deque | set):
+        holder.clear()
+        (holder.update if isinstance(holder, set) else holder.extend)(value)
     elif isinstance(holder, dict) and value is _MISSING:
         holder.pop(key, None)
     elif isinstance(holder, dict):

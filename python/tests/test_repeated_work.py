@@ -4,6 +4,7 @@ import copy
 import signal
 import sys
 import threading
+from collections import deque
 from contextlib import closing
 
 import pytest
@@ -132,6 +133,25 @@ def test_an_export_whose_moment_a_clock_decides_is_repeated(stub, monkeypatch, p
     monkeypatch.setattr(launcher, "report", reports.append)
     climb(model, run := run_of(model, on_step=on_step))
     assert (saved, calls) == ([3, 6], 6) and {"lost_work": 3} not in reports
+
+
+@pytest.mark.parametrize("kind", [list, deque, set, iter])
+def test_a_repeat_does_not_use_up_the_next_milestone(stub, monkeypatch, kind):
+    def on_step(commit: spareline.Commit) -> None:
+        nonlocal due
+        if commit.step >= due:
+            if kind is iter:
+                due = next(later)
+            else:
+                later.remove(due := min(later))
+            saved.extend([commit.step] * run.is_main)
+
+    due, later = 3, kind([4, 6, 98, 99])
+    stub.not_main_in, saved, reports, model = {3}, [], [], climber()
+    monkeypatch.setattr(launcher, "report", reports.append)
+    climb(model, run := run_of(model, on_step=on_step))
+    is_repeated = kind in (list, deque)
+    assert saved == [3] * is_repeated + [4, 6] and ({"lost_work": 3} in reports) != is_repeated
 
 
 def test_work_that_a_repeat_does_not_reach_is_reported(stub, monkeypatch):

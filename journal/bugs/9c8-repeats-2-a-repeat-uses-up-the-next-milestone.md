@@ -1,0 +1,13 @@
+# A repeat of `on_step` uses up the next milestone
+
+Id: 9c8-repeats-2. The independent test of the fix for 9c8-K7 found it. That fix had caused it.
+
+**How it showed.** `on_step` took the step of its next export from a list. After a fault, the export after the repeated one was missing, and the job exited 0.
+
+**Cause.** The repeat found the number as the first call did, but not the list, and took a second item.
+
+**Fix.** Lists and deques go back too, unless they have changed again since. If `on_step` names an iterator or has changed a set, nothing goes back, and the job fails at its end and names the step, as it used to.
+
+**Test.** `test_a_repeat_does_not_use_up_the_next_milestone`.
+
+**Left.** A tensor outside the state that `on_step` adds to still counts the repeated step twice.
