@@ -1,6 +1,7 @@
 """A start hook's second call, in a new main process, changes no number that training reads."""
 
 import pytest
+import torch
 
 from test_trainer_hooks import Hooks, train  # noqa: F401
 from test_trainer_records import stub  # noqa: F401
@@ -71,3 +72,24 @@ def test_a_callback_keeps_its_count_and_the_tensor_that_it_has_noted(train):
     callbacks: list[Noting] = []
     train(Noting, 4)
     assert (callbacks[-1].epochs, callbacks[-1].initial) == (4, 0)
+
+
+@pytest.mark.parametrize(
+    "zero", [int, float, lambda: torch.zeros(())], ids=["int", "float", "tensor"]
+)
+def test_a_sum_of_tensors_stays_with_its_count(train, zero):
+    class Averaging(Starting):
+        def start(self, model, is_main):
+            self.total, self.count, self.own = zero(), 0, torch.tensor(is_main)
+            self.seconds = 0
+            callbacks.append(self)
+
+        def begin(self, model, epoch, loss):
+            self.total += torch.ones(())
+            self.count += 1
+            self.seconds += 0.5
+
+    callbacks: list[Averaging] = []
+    train(Averaging, 4)
+    assert (callbacks[-1].total, callbacks[-1].count, callbacks[-1].own) == (4, 4, True)
+    assert callbacks[-1].seconds == 2

@@ -9,26 +9,35 @@ from unittest.mock import patch
 
 from torch import Tensor, nn
 from torch.utils.hooks import RemovableHandle
+from torch.utils.weak import WeakIdRef
 
 from spareline import Run
 from spareline.integrations.hooks import names_in
 from spareline.state.attributes import OF_EVERY_MODULE
+from spareline.torch_compat import count_all_writes
 
 _START_HOOKS = ("setup", "on_fit_start", "on_train_start", "on_train_begin")
 _RANKS = {"is_global_zero", "global_rank", "rank_zero_only"}
 _RANKS |= {"is_world_process_zero", "is_local_process_zero"}
 
-#: The callbacks' integers after the first call of their start hooks, by identity and name.
-Integers = dict[tuple[int, str], int]
+#: Shows whether the callbacks' numbers and tensors have moved since the first call of their start
+#: hooks. The keys are identities and names.
+Marks = dict[tuple[int, str], object]
 
 
-def integers_of(callbacks: Iterable[object]) -> Integers:
-    return {(id(vars(it)), k): v for it in callbacks for k, v in vars(it).items() if type(v) is int}
+def marks_of(callbacks: Iterable[object]) -> Marks:
+    return {(id(vars(it)), k): _mark(v) for it in callbacks for k, v in vars(it).items()}
+
+
+def _mark(value: object) -> object:
+    if type(value) is Tensor:
+        return WeakIdRef(value), *count_all_writes([value])
+    return value if type(value) is int else float(value) if isinstance(value, Real) else None
 
 
 @contextmanager
 def undoing_changes(
-    run: Run, model: nn.Module, callbacks: Iterable[object], first: Integers
+    run: Run, model: nn.Module, callbacks: Iterable[object], first: Marks
 ) -> Iterator[None]:
     """Also of the modules and of PyTorch's hooks. A callback keeps its earlier handles."""
     tables = (vars(it).get(name) for it in model.modules() for name in OF_EVERY_MODULE)
@@ -62,13 +71,11 @@ def undoing_changes(
 
 
 @contextmanager
-def _keeping_numbers(
-    model: nn.Module, callbacks: Iterable[object], first: Integers
-) -> Iterator[None]:
+def _keeping_numbers(model: nn.Module, callbacks: Iterable[object], first: Marks) -> Iterator[None]:
     """Those of the callbacks, and those in their and the modules' lists and dicts, stay.
 
     A hook that notes an initial value would now note a later one. A new 0 may be the rank, unless
-    the number has moved since the first call.
+    the number has moved since the first call. A tensor that has moved is a sum, and stays too.
     In a callback that asks for its rank, an old 0 or -1 stands for what only rank zero sets.
     """
     items = (it for owner in (*model.modules(), *callbacks) for it in vars(owner).items())
@@ -77,6 +84,7 @@ def _keeping_numbers(
     before: list[Any] = [(it, copy(it)) for it in (*map(vars, callbacks), *holders)]
     ranked = {id(vars(it)) for it in callbacks if _starts_by_rank(it)}
     noting = {id(vars(it)) for it in callbacks} - ranked
+    moved = {it for it, mark in marks_of(callbacks).items() if first.get(it, mark) != mark}
     try:
         yield
     finally:
@@ -85,11 +93,12 @@ def _keeping_numbers(
                 holder[:] = old
                 continue
             for key, value in old.items():
-                is_rank = type(now := holder.get(key)) is int and now == 0
-                is_rank &= type(value) is not int or first.get((id(holder), key), value) == value
+                has_moved = (id(holder), key) in moved
+                is_rank = type(now := holder.get(key)) is int and now == 0 and not has_moved
                 is_unset = id(holder) in ranked and type(value) in (int, float) and value in (0, -1)
                 is_noted = type(value) is type(now) is Tensor and id(holder) in noting
-                is_kept = is_noted or (_is_numeric(value) and not (is_rank or is_unset))
+                is_sum = has_moved and type(value) is Tensor and isinstance(now, Tensor | Real)
+                is_kept = is_noted or is_sum or (_is_numeric(value) and not (is_rank or is_unset))
                 if is_kept and now is not value:
                     holder[key] = value
 

@@ -43,7 +43,7 @@ from spareline.integrations.huggingface.evaluation import SharedLoss
 from spareline.integrations.inputs import Inputs
 from spareline.integrations.kept_files import keeping_files
 from spareline.integrations.records import Records
-from spareline.integrations.repeats import integers_of, undoing_changes
+from spareline.integrations.repeats import marks_of, undoing_changes
 from spareline.integrations.start import Start
 from spareline.integrations.step_ends import StepEnds
 from spareline.integrations.tallies import Tallies
@@ -102,7 +102,7 @@ class Loop:
             check_marked_hooks(callback, _MAY_RUN_AT_COMMIT)
         self._committers = [each for each in callbacks if _has_commit_hook(each)]
         self._observers = [each for each in callbacks if not _has_commit_hook(each)]
-        self._first_integers = integers_of(callbacks)
+        self._first_marks = marks_of(callbacks)
         self._step_ends = StepEnds(callbacks, "on_step_end")
         self._tallies = Tallies([trainer, *self._observers], [*_IN_A_PASS, "on_substep_end"])
         #: Totals over the whole run. They are part of its state, so a spare has them too.
@@ -512,7 +512,7 @@ class Loop:
         if self._began_as_main or not callbacks:
             return
         are_known = all(type(it).__module__.startswith("transformers.") for it in callbacks)
-        undoing = undoing_changes(self.run, self._model, callbacks, self._first_integers)
+        undoing = undoing_changes(self.run, self._model, callbacks, self._first_marks)
         with (
             self.run.evaluating(),
             self._inputs.loading(),

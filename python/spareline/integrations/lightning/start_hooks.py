@@ -25,7 +25,7 @@ from spareline.integrations.encoding import decode, encode
 from spareline.integrations.files import replace
 from spareline.integrations.hooks import names_in, overrides, replaced, scripts_hooks
 from spareline.integrations.kept_files import Caller, keeping_files
-from spareline.integrations.repeats import integers_of, undoing_changes
+from spareline.integrations.repeats import marks_of, undoing_changes
 from spareline.integrations.start import Start
 from spareline.parallel import replica_group
 
@@ -43,7 +43,7 @@ class StartHooks:
     def __init__(self, trainer: Any) -> None:
         self._trainer, self._module = trainer, trainer.lightning_module
         self._set_at_first = set(self._attributes())
-        self._first_integers = integers_of(trainer.callbacks)
+        self._first_marks = marks_of(trainer.callbacks)
 
     def to_repeat(self, callbacks: list[Callback], *, is_sharded: bool) -> list[Callable[[], None]]:
         """The module's hooks also build things, so they must ask for the rank."""
@@ -83,7 +83,7 @@ class StartHooks:
         before = self._attributes()
         known = self._set_at_first | set(before)
         with (
-            undoing_changes(run, self._module, self._trainer.callbacks, self._first_integers),
+            undoing_changes(run, self._module, self._trainer.callbacks, self._first_marks),
             keeping_files(self._module) as call,
             _keeping_values(self._trainer.datamodule),
         ):
