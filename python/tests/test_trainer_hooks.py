@@ -238,6 +238,23 @@ def test_a_callback_counts_no_pass_that_is_thrown_away(train):
     assert (callbacks[0].batches, callbacks[0].tokens) == (12, 24)
 
 
+@pytest.mark.parametrize("first", [0, torch.zeros(())], ids=["number", "tensor"])
+def test_a_saved_count_has_the_pass_before_the_records_are_loaded(stub, train, first):
+    class Tallying(Saved):
+        def __init__(self):
+            self.value = first + 0
+            callbacks.append(self)
+
+        def on_step_begin(self, *_, **__):
+            self.value += 1
+
+        on_train_batch_start = on_step_begin
+
+    callbacks: list[Tallying] = []
+    train(Tallying, 1, 8)
+    assert callbacks[-1].value == 12
+
+
 def test_a_group_that_is_given_a_step_writes_what_rank_zero_would_have(stub, train):
     class Writing(Hooks):
         def __init__(self):

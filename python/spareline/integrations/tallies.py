@@ -7,6 +7,7 @@ Whatever else a pass assigns may be set-up, or may be read by the next pass.
 
 import dis
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from numbers import Number
 from types import CodeType
 from typing import Any
@@ -58,6 +59,26 @@ class Tallies:
             for (owner, name, earlier), left in zip(self._before, self._after, strict=False):
                 if _value(owner, name) is left:
                     setattr(owner, name, earlier())
+
+    def adding_to_loaded(self, catch_up: Callable[[], bool]) -> bool:
+        """Calls it after a commit. It may load states, which lack this pass if it returns true."""
+        counts = [
+            (owner, name, earlier(), left)
+            for (owner, name, earlier), left in zip(self._before, self._after, strict=False)
+            if not isinstance(owner, nn.Module) and _value(owner, name) is left and _is_count(left)
+        ]
+        counts = [it for it in counts if it[2] is not it[3]]
+        for owner, name, before, left in counts:
+            if isinstance(left, Number):  # A loaded one could be the very same object.
+                setattr(owner, name, before)
+        is_new = catch_up()
+        for owner, name, before, left in counts:
+            if (now := _value(owner, name)) is (before if isinstance(left, Number) else left):
+                setattr(owner, name, left)
+            elif is_new and _is_count(now):
+                with suppress(RuntimeError):  # The pass has given it another shape.
+                    setattr(owner, name, now + (left - before))
+        return is_new
 
 
 def _value(owner: object, name: str) -> Any:

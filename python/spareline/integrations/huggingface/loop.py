@@ -283,7 +283,7 @@ class Loop:
             commit = run.step(loss, divide_by=items, stats=stats)
         if commit is None:
             self._tallies.take_back()
-        elif self.records.catch_up(commit.log_step):
+        elif self._tallies.adding_to_loaded(partial(self.records.catch_up, commit.log_step)):
             self._observe(commit)
 
     def stop_if_asked(self) -> None:

@@ -437,7 +437,8 @@ class Loop:
             commit = self.run.step(loss, divide_by=share, stats=self._logs.end_pass())
         if commit is None:
             self._tallies.take_back()
-        if commit is None or not self.records.catch_up(commit.log_step):
+            raise _NothingToObserve
+        if not self._tallies.adding_to_loaded(partial(self.records.catch_up, commit.log_step)):
             raise _NothingToObserve
         self._position.before_update(commit.step)
         self._elect(self.run.is_main)
