@@ -1,8 +1,11 @@
 """A trainer in a run from the store goes on as the plain one does from a checkpoint of its own."""
 
+from contextlib import nullcontext
 from copy import copy
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import lightning.pytorch as pl
 import pytest
@@ -12,10 +15,12 @@ from torch.utils.data import DataLoader
 
 import huggingface_script
 import lightning_script
+import spareline
 from cluster import Cluster
 from spareline.integrations import huggingface, start
 from spareline.integrations.lightning import SparelineStrategy
 from test_huggingface import curves
+from test_trainer_hooks import Model
 from trainer_faults import start_from_store, stopping_after, use_stub
 
 
@@ -207,6 +212,39 @@ def test_start_hooks_see_the_weights_from_the_store(stub, monkeypatch, tmp_path,
     model = train("second", 1)
     assert (model.baseline, model.weight.sum(), model.steps.requires_grad) == (24, 32, False)
     assert totals in ([], [0, 24]) and model.scale.tolist() == [1, 1]
+    monkeypatch.setattr(origin, "read", Mock(side_effect=spareline.SparelineError("it is gone")))
+    monkeypatch.setattr(start, "_verdicts", {})
+    model = train("second", 2)
+    assert (model.baseline, model.weight.sum()) == (24, 40)
+
+
+@pytest.mark.parametrize("library", ["huggingface", "lightning"])
+@pytest.mark.parametrize("is_alike", [False, True])
+def test_only_the_trained_model_may_have_had_those_weights(
+    stub, monkeypatch, tmp_path, library: str, is_alike: bool
+):
+    def trainer_of(model: Model, name: str):
+        if library == "lightning":
+            options = {"logger": False, "accelerator": "cpu", "default_root_dir": tmp_path / name}
+            trainer = pl.Trainer(strategy=SparelineStrategy(), max_steps=1, **options)
+            calls = trainer.validate, trainer.fit
+            return [partial(it, model, DataLoader(data)) for it in calls]
+        arguments = huggingface.TrainingArguments(str(tmp_path / name), use_cpu=True, max_steps=1)
+        trainer = huggingface.Trainer(model, arguments, None, data, data)
+        return trainer.evaluate, trainer.train
+
+    data = [{"labels": 0}] * 8
+    trainer_of(Model(), "first")[1]()
+    origin = start_from_store(monkeypatch, stub, takes="weights")
+    status, named = start._status, {"checkpoints": {"origin": "the first"}}
+    monkeypatch.setattr(start, "_status", lambda: status() | named)
+    monkeypatch.setattr(start, "Origin", lambda _: origin)
+    monkeypatch.setattr(start, "_verdicts", {})
+    (teacher := Model()).weight.data.add_(not is_alike)
+    trainer_of(teacher, "second")[0]()
+    refused = pytest.raises(spareline.BadInputError, match="another model")
+    with nullcontext() if is_alike else refused:
+        trainer_of(Model(), "second")[1]()
 
 
 FIRST_EVALUATION = """

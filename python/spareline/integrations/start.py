@@ -106,7 +106,12 @@ class Start:
                 is_lent = False
                 with suppress(BadInputError):  # The hooks have yet to build or unfreeze it.
                     loan = first_weights(
-                        model, origin, is_new_run=self._is_new_run, may_differ=True
+                        model,
+                        origin,
+                        is_new_run=self._is_new_run,
+                        may_differ=True,
+                        copy_in=self.folder / f"{_LENDING}-copy",
+                        may_copy=self.is_main or not self._is_new_run,
                     )
                     is_lent = lent.enter_context(loan)
                 if is_lent:

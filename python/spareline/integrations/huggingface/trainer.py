@@ -13,6 +13,7 @@ import transformers
 from spareline import Run
 from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
+from spareline.integrations.first_weights import check_borrowers
 from spareline.integrations.hooks import deferring, replaced, scripts_hooks
 from spareline.integrations.huggingface.arguments import check_arguments, check_overrides
 from spareline.integrations.huggingface.checkpoints import replace_model, saving_through
@@ -199,6 +200,7 @@ class Trainer(transformers.Trainer):
 
     def _lend_first_weights(self) -> None:
         assert self._start is not None and self.model is not None
+        check_borrowers(self.model)
         callbacks = (it for it in self.callback_handler.callbacks if not _is_reporter(it))
         if scripts_hooks(callbacks, "on_train_begin", "on_epoch_begin"):
             self._first_weights.enter_context(self._start.hooks_with_first_weights(self.model))

@@ -25,6 +25,7 @@ from spareline.connection import host_folder
 from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.files import sync
+from spareline.integrations.first_weights import check_borrowers
 from spareline.integrations.hooks import replaced, scripts_hooks
 from spareline.integrations.lightning import logs
 from spareline.integrations.lightning.folders import Folders
@@ -126,6 +127,8 @@ class _Strategy(Strategy):
         super().setup(trainer)
         module = trainer.lightning_module
         exclude_metrics(module)
+        if trainer.state.fn == TrainerFn.FITTING:
+            check_borrowers(module)
         hooks = scripts_hooks([module, *trainer.callbacks], *_SEE_FIRST_WEIGHTS)
         are_read = hooks or trainer.state.fn != TrainerFn.FITTING
         if are_read and self._loop is None and trainer.ckpt_path is None:
