@@ -1,5 +1,6 @@
 """A loader follows what updates do to its data, as in plain PyTorch, or the script is refused."""
 
+import multiprocessing
 from types import SimpleNamespace
 
 import numpy as np
@@ -18,6 +19,7 @@ class Labels(Dataset):
     def __init__(self) -> None:
         self.labels, self.soft = torch.ones(100), None
         self.targets, self.weights = [1] * 100, np.full((50, 2), np.nan)
+        self.images, self.paths = np.zeros((9, 9)).T, np.array(["a"] * 50, object)
         self.transform = SimpleNamespace(transforms=[SimpleNamespace(size=1)])
 
     def __len__(self) -> int:
@@ -43,8 +45,10 @@ def trained_on(model: torch.nn.Module, run: Run, loader: DataLoader) -> list[flo
         lambda it: it.labels[50:].zero_(),
         lambda it: it.targets.__setitem__(70, 0),
         lambda it: it.weights[40:].fill(0),
+        lambda it: it.images[8:].fill(1),
+        lambda it: it.paths[40:].fill("b"),
     ],
-    ids=["from None", "deep", "tail", "list", "array"],
+    ids=["from None", "deep", "tail", "list", "array", "transposed", "objects"],
 )
 def test_the_workers_start_anew_after_a_change(change):
     watch = DataWatch(DataLoader(Subset(ConcatDataset([data := Labels()]), [0]), num_workers=1))
@@ -96,4 +100,20 @@ def test_a_write_of_the_same_values_is_no_change():
     """Each pass begins with such a write to the model's buffers, and a dataset may hold one."""
     watch = DataWatch(DataLoader(data := Labels(), num_workers=1))
     data.labels.fill_(1)
+    assert not watch.has_changed()
+
+
+@pytest.mark.parametrize(
+    "shared",
+    [
+        lambda: np.ctypeslib.as_array(multiprocessing.RawArray("f", 100)),
+        lambda: np.frombuffer(multiprocessing.RawArray("f", 100), np.float32),
+        lambda: torch.zeros(100).share_memory_().numpy(),
+    ],
+    ids=["as_array", "frombuffer", "tensor"],
+)
+def test_a_cache_that_the_workers_fill_does_not_end_them(shared):
+    (data := Labels()).cache = shared().reshape(50, 2)
+    watch = DataWatch(DataLoader(data, num_workers=1))
+    data.cache[40] = 1
     assert not watch.has_changed()

@@ -1,7 +1,9 @@
 """Finds the values that loading a batch may read, such as a transform's size."""
 
+import ctypes
 import dis
 import logging
+import mmap
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
@@ -165,27 +167,42 @@ class _Changes:
 
     def __init__(self, items: Any) -> None:
         self._items, self._count = items, 0
-        self._copy = self._contents()[:]
+        self._kind: Any = list if isinstance(items, list) else bytearray
+        self._copy = self._kind(self._contents())
 
     def _contents(self) -> Any:
-        return self._items if isinstance(self._items, list) else self._items.tobytes()
+        if isinstance(items := self._items, list):
+            return items
+        # This order needs no copy, even of a transposed array.
+        return items.tobytes() if items.dtype.hasobject else items.ravel("K").view(np.uint8).data
 
     def __call__(self) -> int:
         contents = self._contents()
         with suppress(Exception):  # A new item may be an array, which cannot be compared so.
-            if contents == self._copy:
+            if self._copy == contents:
                 return self._count
-        self._copy, self._count = contents[:], self._count + 1
+        self._copy, self._count = self._kind(contents), self._count + 1
         return self._count
 
 
 def _bytes_to_copy(value: object) -> int:
-    """0 if its first items are all there are, or if the script cannot write to it."""
+    """0 if its first items are all there are, or if the workers have no copy that could become old."""
     if isinstance(value, list):
         return 8 * len(value) * (len(value) > _ITEMS_MAX)
-    if type(value) is np.ndarray and value.flags.writeable:
+    if type(value) is np.ndarray and value.flags.writeable and not _is_shared(value):
         return value.nbytes * (value.size > _ITEMS_MAX)
     return 0
+
+
+def _is_shared(memory: object) -> bool:
+    """The workers see every write to such memory, and may fill a cache there themselves."""
+    if isinstance(memory, np.ndarray):
+        return _is_shared(memory.base)
+    if isinstance(memory, memoryview):
+        return _is_shared(memory.obj)
+    if isinstance(memory, Tensor):
+        return bool(memory.is_shared())
+    return isinstance(memory, mmap.mmap | ctypes.Array)
 
 
 def _is_of(value: object, kinds: set[str]) -> bool:
