@@ -186,7 +186,7 @@ class _Changes:
 
 
 def _bytes_to_copy(value: object) -> int:
-    """0 if its first items are all there are, or if the workers have no copy that could become old."""
+    """0 if its first items are all there are, or if no copy in a worker can become old."""
     if isinstance(value, list):
         return 8 * len(value) * (len(value) > _ITEMS_MAX)
     if type(value) is np.ndarray and value.flags.writeable and not _is_shared(value):
