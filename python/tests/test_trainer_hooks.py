@@ -255,6 +255,26 @@ def test_a_saved_count_has_the_pass_before_the_records_are_loaded(stub, train, f
     assert callbacks[-1].value == 12
 
 
+def test_a_step_that_is_given_again_is_counted_once(stub, train):
+    class Tallying(Saved):
+        def __init__(self):
+            self.value, self.ends = 0, torch.zeros(())
+            callbacks.append(self)
+
+        def on_step_begin(self, *_, **__):
+            self.value += 1
+
+        def on_step_end(self, *_, **__):
+            self.ends += 1
+
+        on_train_batch_start, on_train_batch_end = on_step_begin, on_step_end
+
+    callbacks: list[Tallying] = []
+    stub.is_owed, stub.not_main_in = True, {4, 8}
+    train(Tallying)
+    assert (callbacks[0].value, callbacks[0].ends) == (12, 12)
+
+
 def test_a_group_that_is_given_a_step_writes_what_rank_zero_would_have(stub, train):
     class Writing(Hooks):
         def __init__(self):

@@ -227,6 +227,8 @@ class Loop:
             self._seek(step)
             self._elect(self.run.is_main)
             self._checks.accept_changes()
+            if records is None and not self.records.cover_latest_step:
+                self._tallies.count_again(self.run.current_log_step)
             if place.get("is_new"):
                 vars(trainer.control).update(dict.fromkeys(_REQUESTS, False))
                 self._end_step_again(None)
@@ -283,7 +285,7 @@ class Loop:
             commit = run.step(loss, divide_by=items, stats=stats)
         if commit is None:
             self._tallies.take_back()
-        elif self._tallies.adding_to_loaded(partial(self.records.catch_up, commit.log_step)):
+        elif self._tallies.adding_to_loaded(self.records.catch_up, commit.log_step):
             self._observe(commit)
 
     def stop_if_asked(self) -> None:

@@ -285,8 +285,10 @@ class Loop:
 
     def _save_after_batch(self, step: int) -> None:
         trainer = self._trainer
-        if self._step_ends.owners and not self.records.cover_latest_step:
-            self._end_batch_again()
+        if not self.records.cover_latest_step:
+            self._tallies.count_again(self.run.current_log_step)
+            if self._step_ends.owners:
+                self._end_batch_again()
         for callback in trainer.checkpoint_callbacks:
             callback._last_global_step_saved = step - 1
             if isinstance(callback, ModelCheckpoint):
@@ -438,7 +440,7 @@ class Loop:
         if commit is None:
             self._tallies.take_back()
             raise _NothingToObserve
-        if not self._tallies.adding_to_loaded(partial(self.records.catch_up, commit.log_step)):
+        if not self._tallies.adding_to_loaded(self.records.catch_up, commit.log_step):
             raise _NothingToObserve
         self._position.before_update(commit.step)
         self._elect(self.run.is_main)
