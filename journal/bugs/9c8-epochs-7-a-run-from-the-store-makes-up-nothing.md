@@ -12,6 +12,8 @@ Id: 9c8-epochs-7. Found by the independent test of epochs.
 
 **Cost.** A field in reports, and an entry in the log. In another shape the rest is rounded up to whole batches of a group, so a few samples may come twice. Shards of a stream that become one group make up only what all of them have missed.
 
-**What stays.** A run that an earlier version has begun from a store makes up only its own. If a run has begun its data anew, the second run after it in a chain takes the steps before that for missed ones.
+**What stays.** A run that an earlier version has begun from a store makes up only its own.
+
+**A second bug.** If a run had begun its data anew, the second run after it in a chain took the steps before that for missed ones. A checkpoint now notes how many updates came before the data, outside the digest. `test_the_steps_before_a_chains_data_began_are_not_made_up` shows it. A chain with an earlier version's checkpoint in between lacks that note.
 
 **Not taken.** The command that reads the manifest could count them, but only the script knows its data-parallel ranks and its batch size.

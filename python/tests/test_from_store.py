@@ -1055,6 +1055,24 @@ def test_the_last_run_of_a_chain_knows_what_the_epoch_lacks(shapes):
     assert len(seen) == 120 or ranks > 1 or size > 1
 
 
+def test_the_steps_before_a_chains_data_began_are_not_made_up(stub, monkeypatch):
+    def noting(*arguments) -> list[int]:
+        missed.extend(result := missed_batches(*arguments))
+        return result
+
+    missed: list[int] = []
+    monkeypatch.setattr("spareline.training.from_store.missed_batches", noting)
+    read(DataLoader(range(50), 2, collate_fn=list), 5)
+    for steps in range(7, 14, 2):
+        start_from_store(monkeypatch, stub)
+        with monkeypatch.context() as patch:
+            skipped = {"new-samples"} if steps == 7 else set()
+            patch.setattr("spareline.heuristics._skipped", skipped)
+            batches = read(DataLoader(range(100, 150), 2, collate_fn=list), steps)
+    assert batches == [[112, 113], [114, 115]]
+    assert missed == [0] * 4
+
+
 def noisy(noise: float, first_label: int = 0, *, has_labels: bool = True) -> DataLoader:
     class Noisy(torch.utils.data.Dataset):
         def __len__(self) -> int:
@@ -1067,10 +1085,12 @@ def noisy(noise: float, first_label: int = 0, *, has_labels: bool = True) -> Dat
 
 
 @pytest.mark.parametrize(("before", "now"), [(1, 2), (0, 1), (1, 0)])
-def test_another_random_augmentation_goes_on(stub, monkeypatch, before: int, now: int):
+def test_another_random_augmentation_goes_on(stub, monkeypatch, caplog, before: int, now: int):
+    monkeypatch.setattr("spareline.heuristics._warned", set())
     read(noisy(before), 3)
     start_from_store(monkeypatch, stub)
     assert read(noisy(now), 4) == [[6, 7]]
+    assert "takes it for the same dataset" in caplog.text
 
 
 @pytest.mark.parametrize(("first_label", "has_labels"), [(100, True), (0, False)])

@@ -162,6 +162,8 @@ class ResumePoints:
         self.continuation: Continuation | None = None
         #: Whether that run counts on from the earlier one's steps, and so from its batches.
         self.counts_on = False
+        #: How many of the earlier runs' updates came before the data that it goes on in.
+        self.updates_before_data = 0
         self.sizes = SizeHistory()
         self._complete: dict[int, bytes] = {}
         self._arriving: dict[int, bytes] = {}

@@ -51,9 +51,11 @@ def start_from(
         state.extras.count_on_from(origin)
         if source is not None:
             earlier = _continue_data(inheritance, earlier, source, state, heir, own)
+            theirs = earlier.points[0]
             # If that run has begun its data anew, only its own steps count.
-            steps = min(origin.updates, origin.step)
-            steps = origin.updates if earlier.points[0].continuation else steps
+            anew = max(0, origin.updates - origin.step)
+            points.updates_before_data = theirs.updates_before_data if theirs.continuation else anew
+            steps = max(0, origin.updates - points.updates_before_data)
             missed = missed_batches(earlier, steps, source, points, own)
     state.follow(state.settings)
     return missed
