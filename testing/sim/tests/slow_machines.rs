@@ -177,6 +177,24 @@ fn a_resize_may_remove_a_group_just_as_it_is_evicted_for_slowness() {
 }
 
 #[test]
+fn groups_without_a_batch_make_no_other_look_slow() {
+    use spareline_protocol::{Command, PlanChange, Step};
+    for (first, groups) in [(1, 3), (2, 4), (2, 5)] {
+        let mut shape = Shape::plain(first, 1);
+        (shape.counts_epochs, shape.last_step) = (true, Some(Step(1000)));
+        (shape.spec.min_groups, shape.spares_per_domain) = (1, 3);
+        let mut world = at_step(shape, 0, 12);
+        world.command(Command::Plan(PlanChange::Resize(groups)));
+        assert_eq!(watch(&mut world, MINUTE).evictions, 0, "{first} to {groups}");
+        assert_eq!(world.run_state().unwrap().participants().len(), groups as usize);
+        if first > 1 {
+            world.inflict(Fault::Slow(holder(&world, "g1r0"), 5), FOR_GOOD);
+            assert!(watch(&mut world, MINUTE).evictions > 0, "{first} to {groups}");
+        }
+    }
+}
+
+#[test]
 fn a_slow_host_that_also_delays_the_rest_of_the_step_does_not_raise_its_own_limit() {
     let [compute_time, sum_sync_time] = [200, 100].map(Duration::from_millis);
     let mut shape = Shape { compute_time, sum_sync_time, ..Shape::plain(2, 1) };

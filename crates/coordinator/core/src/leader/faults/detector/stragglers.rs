@@ -49,9 +49,12 @@ impl Stragglers {
         if run_state.position() < run_state.committed() {
             return;
         }
-        let passes = |group| run_state.parts_of(group).count().max(1) as u32;
-        let per_pass =
-            |group| votes.slowest(group).map(|(slot, took)| (slot, took / passes(group)));
+        let passes = |group| run_state.parts_of(group).count() as u32;
+        // A group without a batch shows no pace.
+        let per_pass = |group| {
+            let (slot, took) = votes.slowest(group)?;
+            Some((slot, took.checked_div(passes(group))?))
+        };
         let groups: Vec<_> = run_state.contributors().iter().filter_map(per_pass).collect();
         let times = groups.iter().map(|&(_, took)| took);
         let peers_took = median(times.clone()).unwrap_or_default();
@@ -67,15 +70,17 @@ impl Stragglers {
         let least = Timeouts::STRAGGLER_MIN.max(unevenness);
         let usual = peers_took + run_state.unevenness(peers_took);
         // Leaving out one of n groups pays once it stretches the step by more than 1/(n-1).
-        let others = (groups.len() as u32 - 1).max(1);
+        let others = (groups.len() as u32).saturating_sub(1).max(1);
         let limit = |step: Duration| usual + (step / others).max(peers_took / 4).max(least);
-        // All wait for a stand-in, however fast its link is.
-        let senders = run_state.spec().ranks().filter_map(|it| votes.laggard(it));
+        // All wait for a stand-in however fast its link is, and a group without a batch waits for all.
+        let are_all_busy = run_state.contributors().iter().all(|it| passes(it) > 0);
+        let ranks = run_state.spec().ranks().filter(|_| are_all_busy);
+        let senders = ranks.filter_map(|it| votes.laggard(it));
         let senders: Vec<_> = senders.filter(|it| passes(it.0.group) == 1).collect();
         let earlier = std::mem::take(self).streaks;
         let step = peers_took + earlier.values().map(|it| it.rest).fold(usual_rest, Ord::min);
-        let spec = run_state.spec();
-        self.whole_batches = (spec.global_batch == GlobalBatch::Constant).then_some(spec.groups);
+        let is_constant = run_state.spec().global_batch == GlobalBatch::Constant;
+        self.whole_batches = is_constant.then(|| run_state.dealt_groups());
         for (slot, computed) in groups {
             self.passes.insert(slot.group, computed);
             let group_version = run_state.assignments().group_version(slot.group);
