@@ -400,3 +400,20 @@ impl Drop for Node {
         self.kill();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_death_hides_no_steps_if_it_is_by_sigterm_or_follows_a_report() {
+        let folder = tempfile::tempdir().unwrap();
+        let listing = Listing::host("h", folder.path().join("h"), "d".into());
+        let mut node = Node::new(Command::new("true"), listing, folder.path(), folder.path());
+        let exits = [0, 15, 143 << 8, 9, 1 << 8].map(ExitStatus::from_raw);
+        assert_eq!(exits.map(|it| node.has_died_mute(it)), [false, false, false, true, true]);
+        fs::write(&node.reports[0].path, "{\"committed\":7}\n").unwrap();
+        assert!(matches!(node.read_reports()[..], [Report::Committed(Step(7))]));
+        assert_eq!(exits.map(|it| node.has_died_mute(it)), [false; 5]);
+    }
+}

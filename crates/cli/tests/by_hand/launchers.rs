@@ -9,7 +9,7 @@ use std::{
 
 use rustix::{
     fs::{CWD, Mode, OFlags, mkfifoat, open},
-    process::{Pid, Signal, kill_process},
+    process::Signal,
 };
 use spareline_coordinator::status::{Condition, State, Status};
 use spareline_protocol::Timeouts;
@@ -168,30 +168,4 @@ fn a_launcher_that_has_missed_the_end_of_a_hold_does_not_call_the_run_saved() {
     cluster.signal("m", Signal::TERM);
     cluster.signal("m", Signal::CONT);
     assert_eq!(cluster.exit_code("m"), Some(1));
-}
-
-#[test]
-fn wrappers_that_have_their_sigterm_before_their_launcher_leave_a_held_run_saved() {
-    let mut cluster = Cluster::new();
-    cluster.start(&COORDINATORS);
-    cluster.run("init");
-    let host = r#"echo $$ >>wrappers; "$0" host --compute-ms 30 --dir "$SPARELINE_DIR/$SPARELINE_NAME"; exit"#;
-    let mut launch = cluster.command("launch --machine m --dir m --hosts 3 --no-python /bin/sh -c");
-    cluster.spawn("m", launch.args([host, env!("CARGO_BIN_EXE_spareline")]));
-    cluster.until_whole();
-    cluster.run("hold --wait");
-    cluster.run("checkpoint save");
-    let kill_a_wrapper = |cluster: &Cluster, signal| {
-        let wrappers = || fs::read_to_string(cluster.path("wrappers")).unwrap();
-        let before = wrappers();
-        let pid = Pid::from_raw(before.lines().last().unwrap().parse().unwrap()).unwrap();
-        kill_process(pid, signal).unwrap();
-        eventually("it is restarted", || (wrappers() != before).then_some(()));
-    };
-    // This makes the launcher fetch a status.
-    kill_a_wrapper(&cluster, Signal::KILL);
-    cluster.kill(&COORDINATORS);
-    kill_a_wrapper(&cluster, Signal::TERM);
-    cluster.signal("m", Signal::TERM);
-    assert_eq!(cluster.exit_code("m"), Some(0));
 }
