@@ -19,7 +19,7 @@ from spareline.script import is_scripts_own
 _HOLDERS_MAX = 256
 _ITEMS_MAX = 10_000
 _MISSING = object()
-_Items = list | deque | set
+_COLLECTIONS = (list, deque, set)
 
 _is_scripts_own = cache(is_scripts_own)
 
@@ -51,7 +51,7 @@ class Flags:
                 is_used_up = changed or any(map(_is_a_librarys_iterator, holders))
                 changes = [] if is_used_up else changes
             for holder, key, old, new in changes:
-                is_plain = isinstance(holder, _Items) or (_is_plain(old) and _is_plain(new))
+                is_plain = isinstance(holder, _COLLECTIONS) or (_is_plain(old) and _is_plain(new))
                 if is_plain or not self._only_plain:
                     self._earlier.setdefault((id(holder), key), (holder, key, old))
                     self._left[id(holder)] = new
@@ -72,7 +72,9 @@ class Flags:
                     _write(holder, key, new)
 
     def _has_moved_on(self, holder: Any, now: object) -> bool:
-        return isinstance(holder, _Items) and not _is_same(holder, self._left[id(holder)], now)
+        return isinstance(holder, _COLLECTIONS) and not _is_same(
+            holder, self._left[id(holder)], now
+        )
 
 
 def _changes(
@@ -104,9 +106,9 @@ def _holders(function: object) -> tuple[list[Any], set[str]]:
             reached += [it.__func__, it.__self__]
         elif isinstance(it, partial):
             reached += [it.func, *it.args, *it.keywords.values()]
-        elif isinstance(it, dict | _Items) and len(it) > _ITEMS_MAX:
+        elif isinstance(it, (dict, *_COLLECTIONS)) and len(it) > _ITEMS_MAX:
             continue
-        elif isinstance(it, _Items) or _is_a_librarys_iterator(it):
+        elif isinstance(it, _COLLECTIONS) or _is_a_librarys_iterator(it):
             holders.append(it)
         elif isinstance(it, dict | CellType | type):
             holders.append(it)
@@ -136,7 +138,7 @@ def _read(holder: Any) -> dict[Any, Any]:
         with suppress(ValueError):
             return {"cell_contents": holder.cell_contents}
         return {}
-    if isinstance(holder, _Items):
+    if isinstance(holder, _COLLECTIONS):
         return {"items": list(holder)}
     if _is_a_librarys_iterator(holder):
         return {}
@@ -144,7 +146,7 @@ def _read(holder: Any) -> dict[Any, Any]:
 
 
 def _is_same(holder: Any, old: Any, new: Any) -> bool:
-    if isinstance(holder, _Items):
+    if isinstance(holder, _COLLECTIONS):
         return len(old) == len(new) and all(map(is_, old, new))
     return old is new
 

@@ -86,7 +86,7 @@ def first_weights(
 
 def check_borrowers(model: nn.Module) -> None:
     """Call it with the model that is to be trained. Until then, a teacher looks just like it."""
-    others = {digest for it, digest in _borrowers if it() not in model.modules()}
+    others = {digest for it, digest in _borrowers if it() not in set(model.modules())}
     _borrowers.clear()
     if others and others != {_digest(model)}:
         raise refusal(
