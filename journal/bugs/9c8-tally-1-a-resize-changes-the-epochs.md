@@ -14,6 +14,6 @@ Ids: 9c8-tally-1. Found by the independent check of the clients' record.
 
 **More groups.** The same number of larger steps needs more batches than the epochs have. So a resize of such a run deals the batches to at most its first number of groups. The others stand in for absent groups, and make up what is missing.
 
-That costs the speed that they would have added. They stay without batches until the next resize, even if the script stops counting epochs. A run that an earlier version has enlarged keeps its deal.
+That costs the speed that they would have added. A run that an earlier version has enlarged keeps its deal until its next resize.
 
 **Not taken.** An earlier end cuts off the schedule and a trainer's last epoch. Letting the groups take turns would move the main group in most steps.

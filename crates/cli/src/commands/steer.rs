@@ -87,6 +87,7 @@ pub enum Command {
     ///
     /// New groups are made of spares, so start hosts for them. The hosts of removed groups, which
     /// are the last ones, become spares. `spareline run` starts and stops the processes itself.
+    /// A run that counts epochs gets no faster with more groups than it began with.
     #[command(after_help = "Example:\n  spareline resize --groups 12 --config run.toml --wait")]
     Resize {
         /// The new number of groups
@@ -196,7 +197,8 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                 let is_whole =
                     |status: &Status| status.groups == groups && status.state == State::Training;
                 let message = format!("the run will have {groups} groups after its next step");
-                options.send(Plan(PlanChange::Resize(groups)), &message, is_whole).await
+                options.send(Plan(PlanChange::Resize(groups)), &message, is_whole).await?;
+                note_growth(&options, groups).await
             }
             Command::Resume { if_stopped, before_this_job, coordinators_in, options, .. }
                 if if_stopped || before_this_job =>
@@ -296,6 +298,21 @@ pub async fn announce_job(client: &Client, began_at: LogId, resumes: bool) -> Re
             Err(Error::Refused(why)) if why.kind == RefusalKind::Overtaken => {}
             answer => return answer.map(drop),
         }
+    }
+    Ok(())
+}
+
+/// With `--wait`, the summary has said this of a run that it applies to.
+async fn note_growth(options: &Options, groups: u32) -> anyhow::Result<()> {
+    if !options.wait
+        && let Ok(status) = options.cluster.client()?.status(Detail::Summary).await
+        && groups > status.initial_groups
+    {
+        eprintln!(
+            "if the script counts epochs, groups beyond the first {} only stand in for others, \
+             and make the run no faster",
+            status.initial_groups
+        );
     }
     Ok(())
 }

@@ -123,7 +123,10 @@ impl RunState {
                 self.set_last_step(Some(step));
                 self.set_participants(self.participants.clone(), false, out);
             }
-            Entry::CountsEpochs(counts_epochs) => self.plan.counts_epochs = counts_epochs,
+            Entry::CountsEpochs(counts_epochs) => {
+                self.plan.counts_epochs = counts_epochs;
+                self.want_batches_for_all();
+            }
             Entry::Withhold { of, takers } => self.withhold(of, takers, out),
             Entry::NoLastStep => self.set_last_step(None),
             Entry::Hold { after, then_stop } => {

@@ -36,6 +36,13 @@ impl RunState {
         &self.plan.missed_earlier
     }
 
+    /// Groups that the epochs had no batches for get some once the script counts steps.
+    pub(super) fn want_batches_for_all(&mut self) {
+        if !self.counts_epochs() && self.has_groups_without_batches() {
+            self.plan.wanted_groups.get_or_insert(self.spec.groups);
+        }
+    }
+
     fn missed_earlier_by(&self, group: GroupId) -> u64 {
         self.missed_earlier().get(group.index()).copied().unwrap_or(0)
     }
@@ -58,7 +65,7 @@ impl RunState {
     }
 
     /// Among how many groups the batches are dealt. These are the first ones.
-    pub(super) fn dealt_groups(&self) -> u32 {
+    pub fn dealt_groups(&self) -> u32 {
         self.plan.resizes.groups().unwrap_or(self.spec.groups)
     }
 

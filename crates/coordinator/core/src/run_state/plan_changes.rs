@@ -163,6 +163,7 @@ impl RunState {
             PlanChange::Rewind { to } => self.rewind(to, out),
             PlanChange::Resize(groups) => {
                 self.plan.wanted_groups = Some(groups).filter(|&it| it != self.spec.groups);
+                self.want_batches_for_all();
             }
             PlanChange::NewSettings => self.begin_settings_version(out),
             PlanChange::RollBack => self.order_rollback(out),

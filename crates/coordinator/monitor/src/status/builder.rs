@@ -505,11 +505,9 @@ fn of_run(status: &Status, run_state: &RunState) -> Diagnosis {
             format!("step {} waits, because no disk takes its gradient", step.next()),
             Some("free space on the hosts' disks or add a spare, and the run goes on".into()),
         ),
-        Phase::Training if status.participants.len() == groups as usize => (
-            State::Training,
-            format!("all {groups} groups are at work on step {}", step.next()),
-            None,
-        ),
+        Phase::Training if status.participants.len() == groups as usize => {
+            (State::Training, whole(status, run_state), None)
+        }
         Phase::Training => (State::Reduced, reduced(status, run_state), vacancy_hint),
         Phase::BelowQuorum => {
             (State::Paused, format!("below quorum after step {step}: {ready}"), vacancy_hint)
@@ -561,6 +559,17 @@ fn of_run(status: &Status, run_state: &RunState) -> Diagnosis {
     }
 }
 
+fn whole(status: &Status, run_state: &RunState) -> String {
+    let (groups, step) = (status.groups, status.step.next());
+    match run_state.dealt_groups() {
+        dealt if dealt < groups => format!(
+            "{dealt} of {groups} groups have a batch in step {step}; the run counts epochs, so \
+             the added ones only stand in for others"
+        ),
+        _ => format!("all {groups} groups are at work on step {step}"),
+    }
+}
+
 fn reduced(status: &Status, run_state: &RunState) -> String {
     let out =
         run_state.spec().group_ids().filter(|&group| !run_state.participants().contains(group));
@@ -571,4 +580,24 @@ fn reduced(status: &Status, run_state: &RunState) -> String {
     }
     let (training, groups) = (status.participants.len(), status.groups);
     format!("{training} of {groups} groups train on, without {}", names.join(", "))
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_coordinator_core::run_state::Entry;
+    use spareline_protocol::{PlanChange, RunSpec};
+
+    use super::{Status, whole};
+    use crate::rig::Rig;
+
+    #[test]
+    fn the_summary_says_that_added_groups_have_no_batch() {
+        let mut rig = Rig::new(RunSpec { groups: 2, ..RunSpec::default() }, 1.0);
+        rig.apply(Entry::CountsEpochs(true));
+        rig.steps(1);
+        rig.apply(Entry::Plan(PlanChange::Resize(3)));
+        rig.steps(1);
+        let summary = whole(&Status { groups: 3, ..Status::default() }, &rig.run_state);
+        assert!(summary.starts_with("2 of 3 groups have a batch"), "{summary}");
+    }
 }

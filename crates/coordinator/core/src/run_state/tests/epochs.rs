@@ -56,6 +56,21 @@ fn added_groups_repeat_no_batch() {
 }
 
 #[test]
+fn added_groups_get_batches_once_the_script_counts_steps() {
+    for mode in MODES {
+        let (mut run_state, mut places) = (counting_epochs(mode), Vec::new());
+        train(&mut run_state, 1, &mut places);
+        append(&mut run_state, Entry::Plan(PlanChange::Resize(4)));
+        train(&mut run_state, 2, &mut places);
+        assert_eq!(run_state.dealt_groups(), 3, "{mode:?}");
+        append(&mut run_state, Entry::CountsEpochs(false));
+        append(&mut run_state, Entry::Plan(PlanChange::Resize(4)));
+        train(&mut run_state, 1, &mut places);
+        assert_eq!((run_state.dealt_groups(), places), (4, Vec::from_iter(0..12)), "{mode:?}");
+    }
+}
+
+#[test]
 fn what_the_origin_has_missed_is_made_up() {
     for (mode, end) in
         MODES.into_iter().flat_map(|it| ["steps", "resize", "stream"].map(|end| (it, end)))
