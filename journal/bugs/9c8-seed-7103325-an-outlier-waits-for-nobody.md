@@ -7,7 +7,7 @@ Found by the simulator's seed 7103325, the only failure of 4,000 fresh seeds at 
 **Cause.** There were two. Spares were only counted, although they made up no block. And a group counted as returning if its hosts were alive, although one of them failed each try with broken links.
 
 **Fix.** Placement is asked whether spares can take all of the group's slots, which also covers `borrow_spares = false`. Cordoned and leaving spares do not count.
-A group is not returning while one of its hosts is blamed for its links, and has failed at least twice lately.
+A group is not returning while one of its hosts is blamed for its links, and has failed at least twice lately, [last in this step](9c8-signals-3-an-outlier-commits-beside-a-healed-group.md).
 
 **Tests.** The seed, `a_lone_groups_outlier_does_not_wait_for_spares_that_cannot_take_its_slots` and `a_lone_groups_outlier_does_not_wait_for_a_group_whose_links_stay_broken`.
 

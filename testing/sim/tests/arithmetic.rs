@@ -121,6 +121,24 @@ fn a_lone_groups_outlier_does_not_wait_for_a_group_whose_links_stay_broken() {
 }
 
 #[test]
+fn a_lone_groups_outlier_waits_for_a_group_that_catches_up_after_its_second_cut() {
+    let (ballast_bytes, link_bytes_per_s) = (1_000_000, Some(200_000));
+    let shape = Shape { own_exchange: true, ballast_bytes, link_bytes_per_s, ..shape(2, 2, 0) };
+    let mut world = at_step(shape, 0, 5);
+    let (node, faulty) = (holder(&world, "g0r0"), holder(&world, "g1r0"));
+    let groups = |it: &World| it.run_state().unwrap().participants().len();
+    for _ in 0..2 {
+        assert_eq!(world.run_until(SECOND * 200, |it| groups(it) == 2), Ok(true));
+        let (from, to) = (vec![node], world.host_nodes().filter(|&it| it != node).collect());
+        world.inflict(Fault::Cut { from, to, is_one_way: false, severs: true }, SECOND * 20);
+        assert_eq!((world.run_for(SECOND * 20), groups(&world)), (Ok(()), 1));
+    }
+    world.inflict(Fault::Miscompute(faulty), FOR_GOOD);
+    assert_eq!(world.run_until(SECOND * 90, |it| !caught(it).is_empty()), Ok(true));
+    assert_eq!(caught(&world), [world.name(faulty)]);
+}
+
+#[test]
 fn a_caught_machine_that_is_left_alone_does_not_confirm_itself() {
     let mut world = at_step(shape(2, 1, 0), 0, 5);
     let (faulty, sound) = (holder(&world, "g0r0"), holder(&world, "g1r0"));
