@@ -109,9 +109,16 @@ def _die_with(launcher: str) -> None:
 def _report_exit(pid: int) -> None:
     if os.getpid() == pid:
         # The script's set-up may list or open the data, long before a batch is loaded.
-        if any(isinstance(it, OSError) for it in _causes(getattr(sys, "last_value", None))):
+        if any(map(_may_be_an_outage, _causes(getattr(sys, "last_value", None)))):
             report("lacks_data")
         report("exiting")
+
+
+def _may_be_an_outage(error: BaseException) -> bool:
+    """Waiting does not help if what an earlier start has left is in the way."""
+    if not isinstance(error, OSError) or isinstance(error, FileExistsError):
+        return False
+    return error.errno not in (errno.ENOTEMPTY, errno.EADDRINUSE)
 
 
 def in_pass(group: int, batch: int, *, is_caught: bool = False) -> Activity:

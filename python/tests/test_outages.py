@@ -99,6 +99,16 @@ def test_a_script_that_can_load_nothing_from_the_start_fails_at_once(cluster: Cl
     assert "no such shard" in cluster.output()
 
 
+def test_a_script_that_can_start_only_once_is_not_taken_for_an_outage(cluster: Cluster):
+    set_up = f"import os, spareline\nos.mkdir({str(cluster.out / 'once')!r})\n"
+    (script := cluster.out / "train.py").write_text(set_up + SCRIPT.read_text())
+    cluster.launch(f"--groups 1 --spares 0 {OPTIONS}", script, cluster.out, "function", "key")
+    cluster.train(groups=1, steps=20)
+    os.kill(cluster.pids()["h0"], signal.SIGKILL)
+    cluster.until("it gave up", lambda: "restarting it would not help" in cluster.output())
+    cluster.finish(1)
+
+
 @pytest.mark.parametrize("fails_in", ["warm-up", "set-up", "listing"])
 def test_a_job_outlasts_an_outage_in_which_all_workers_restart(cluster: Cluster, fails_in: str):
     """The leader hears only of the second outage. In the last two, `Run` is never reached."""
