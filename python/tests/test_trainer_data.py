@@ -108,3 +108,33 @@ def test_what_the_first_epochs_start_logs_is_kept(tmp_path):
     script.fit(trainer, script.Classifier("epoch"))
     with (tmp_path / "lightning_logs/version_0/metrics.csv").open() as file:
         assert [row["step"] for row in csv.DictReader(file) if row["lr-AdamW"]] == ["0"]
+
+
+class Tallied(torch.utils.data.Dataset):
+    def __init__(self) -> None:
+        self.points, self.reads = script.points(), 0
+
+    def __len__(self):
+        return len(self.points)
+
+    def __getitem__(self, index):
+        self.reads += 1
+        return self.points[index]
+
+
+def test_a_dataset_may_count_what_a_hook_reads(tmp_path):
+    class Peeking(pl.Callback):
+        def on_train_batch_end(self, trainer, *_):
+            next(iter(trainer.train_dataloader))
+
+    trainer = script.build(SparelineStrategy(), tmp_path, [Peeking()], max_steps=2)
+    script.fit(trainer, script.Classifier(), DataLoader(Tallied(), script.BATCH_SIZE))
+    assert trainer.global_step == 2
+
+
+@pytest.mark.parametrize("kind", [Tallied, Counting], ids=["indexed", "stream"])
+def test_the_trainers_training_loader_can_be_evaluated(monkeypatch, tmp_path, kind):
+    monkeypatch.setattr(Counting, "__iter__", lambda _: iter(script.points()))
+    trainer = script.build(SparelineStrategy(), tmp_path, max_steps=2, val_check_interval=2)
+    script.fit(trainer, model := script.Classifier(), own := DataLoader(kind(), script.BATCH_SIZE))
+    assert trainer.validate(model, trainer.train_dataloader) == trainer.validate(model, own) != [{}]

@@ -4,6 +4,7 @@ import copy
 import math
 import sys
 from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, nullcontext
 from itertools import islice
 from typing import Any, cast
 
@@ -21,6 +22,8 @@ from spareline.data.microbatches import Microbatches
 from spareline.data.stream import Stream, StreamShard
 from spareline.errors import refusal
 from spareline.world import data_parallel_size
+
+_END = object()
 
 
 class TrainingData:
@@ -51,7 +54,9 @@ class TrainingData:
         self.dataset: Any = loader.dataset
         self.batch_size, self.sampler = loader.batch_size, loader.sampler
         self.given, self.collate_fn = loader, loader.collate_fn
-        self.accumulation = accumulation
+        self.batch_sampler, self.accumulation = loader.batch_sampler, accumulation
+        #: Surrounds each load for a hook, so that the dataset's counts are not taken for its changes.
+        self.loading: Callable[[], AbstractContextManager[None]] = nullcontext
         self.loader = _with_plain_sampler(loader, shuffle=shuffle)
         self._size = data_parallel_size((0, ranks))
         self._round_share: Callable[[float], float] = float
@@ -69,7 +74,15 @@ class TrainingData:
     def __iter__(self) -> Iterator[Any]:
         """The trainer's own loop gets nothing, because the run decides which batch comes next."""
         caller = sys._getframe(1).f_globals.get("__name__", "")
-        return iter(()) if caller.startswith("lightning.") else self._share()
+        return iter(()) if caller.startswith("lightning.") else self._loaded(self._share())
+
+    def _loaded(self, batches: Iterator[Any]) -> Iterator[Any]:
+        while True:
+            with self.loading():
+                batch = next(batches, _END)
+            if batch is _END:
+                return
+            yield batch
 
     def _share(self) -> Iterator[Any]:
         """What a hook gets: as under DDP, one rank's batches. All groups have the same."""

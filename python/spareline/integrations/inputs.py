@@ -29,6 +29,7 @@ class Inputs:
         self._seen = read_all(self._places)
         self._expected = dict(self._seen)
         self._is_loading = True
+        data.loading = self.loading
 
     @contextmanager
     def unchanged(self) -> Iterator[None]:

@@ -166,6 +166,8 @@ class _Strategy(Strategy):
     def process_dataloader(self, dataloader: object) -> object:
         trainer = self._trainer
         if not trainer.training:
+            if isinstance(dataloader, TrainingData):  # Lightning's loops would find it empty.
+                dataloader = dataloader.given
             self._scale_limit(dataloader)
             return dataloader
         if self._data is not None:
