@@ -55,7 +55,7 @@ class TrainingData:
         self.batch_size, self.sampler = loader.batch_size, loader.sampler
         self.given, self.collate_fn = loader, loader.collate_fn
         self.batch_sampler, self.accumulation = loader.batch_sampler, accumulation
-        #: Surrounds each load for a hook, so that the dataset's counts are not taken for its changes.
+        #: Surrounds each load for a hook, whose changes to the dataset are not the hook's.
         self.loading: Callable[[], AbstractContextManager[None]] = nullcontext
         self.loader = _with_plain_sampler(loader, shuffle=shuffle)
         self._size = data_parallel_size((0, ranks))
