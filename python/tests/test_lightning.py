@@ -342,6 +342,20 @@ def test_lightnings_own_attributes_draw_no_warning(stub, tmp_path, caplog):
     assert "the loop changes" not in caplog.text
 
 
+@pytest.mark.parametrize("sync_grads", [False, True])
+def test_all_gather_stacks_the_ranks_as_under_ddp(stub, tmp_path, sync_grads: bool):
+    class Gathering(script.Classifier):
+        def training_step(self, batch, batch_idx):
+            outputs = self.layers(batch[0])
+            gathered = self.all_gather(outputs, sync_grads=sync_grads)
+            seen.append((gathered.shape == (1, *outputs.shape), gathered.requires_grad))
+            return super().training_step(batch, batch_idx)
+
+    seen = []
+    script.fit(script.build(SparelineStrategy(), tmp_path, max_steps=1), Gathering())
+    assert set(seen) == {(True, sync_grads)}
+
+
 def test_a_lightning_checkpoint_is_not_resumed(stub, tmp_path):
     plain = script.build("auto", tmp_path, max_steps=1)
     script.fit(plain, script.Classifier())

@@ -349,6 +349,10 @@ class SparelineStrategy(_Strategy, SingleDeviceStrategy):
             lock = self._preparing_data.enter_context((folder / "prepare_data.lock").open("a"))
             fcntl.flock(lock, fcntl.LOCK_EX)
 
+    def all_gather(self, tensor: Tensor, group: Any = None, sync_grads: bool = False) -> Tensor:
+        """As under DDP with one rank. `SingleDeviceStrategy` would add no dimension."""
+        return torch.stack([tensor if sync_grads else tensor.detach()])
+
     def _show_rank(self, is_main: bool) -> None:
         super()._show_rank(is_main)
         self.global_rank = 0 if is_main or self._is_splitting_data else 1
