@@ -405,6 +405,26 @@ def build(monkeypatch, tmp_path):
     gc.enable()  # torchtitan has turned it off.
 
 
+@pytest.mark.parametrize(("part", "expected"), [(1, [0, 3]), (3, [0, 0])])
+def test_a_made_up_batch_is_not_added_to_its_groups_maximum(part: int, expected: list[int]):
+    tokens = torch.tensor(8)
+    engine = SimpleNamespace(device="cpu", pp_has_last_stage=True)
+    engine.forward_backward = lambda **_: SimpleNamespace(loss=torch.tensor(1.5))
+    trainer = SimpleNamespace(
+        engine=engine,
+        run=SimpleNamespace(batch_group=part, batch_id=SimpleNamespace(group=1)),
+        num_pp_microbatches=1,
+        _groups=2,
+        _step_tokens=16,
+        _is_first_of_stage=True,
+        _balancing=SimpleNamespace(take_stats=dict),
+        _reduce=lambda values, *_: values,
+    )
+    data = [SimpleNamespace(loss_token_counts=tokens, routing_token_counts=tokens)]
+    *_, stats = SparelineTrainer._forward_backward(trainer, data)
+    assert stats["max_loss"].tolist() == expected
+
+
 def until_the_first_step(trainer: SparelineTrainer) -> SparelineTrainer:
     with pytest.raises(InterruptedError):
         trainer.train()

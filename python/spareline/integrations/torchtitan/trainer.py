@@ -203,7 +203,9 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             own_mean = loss.sum() * self._step_tokens / own.flatten()[0].clamp(min=1)
             # Statistics are summed over the groups, so each group's maximum has its own place.
             maxima = own_mean.new_zeros(self._groups)
-            maxima[self.run.batch_id.group] = self._reduce(own_mean, "loss", dist.ReduceOp.MAX)
+            highest = self._reduce(own_mean, "loss", dist.ReduceOp.MAX)
+            if (place := self.run.batch_group) < self._groups:  # A made-up batch has none.
+                maxima[place] = highest
             stats |= {"max_loss": maxima, "loss_tokens": tokens}
         return group_loss, tokens.double(), stats if self._is_first_of_stage else {}
 
