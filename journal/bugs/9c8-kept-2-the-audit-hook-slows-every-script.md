@@ -12,4 +12,4 @@ Ids: 9c8-kept-2. Found by the independent test of the fixes for scripts.
 
 **Cost.** Those scripts still pay. A file that only a library runs by `exec` is not compared, unless an argument is a `.py` file.
 
-**Considered, and not built.** Wrappers of `exec`, `compile` and `open` would cost nothing elsewhere, but the first two take their caller's variables and `__future__` flags, so every library would be at risk. `sys.monitoring` shows the code that runs, and not the text that it came from.
+**Considered, and not built.** Wrappers of `exec`, `compile` and `open` would cost nothing elsewhere, but the first two take their caller's variables and compiler flags, so every library would be at risk. `sys.monitoring` shows the code that runs, and not the text that it came from.
