@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    env, fs, io,
+    env, fs, io, mem,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -149,17 +149,28 @@ pub fn set(mut spec: RunSpec, pair: &str) -> Result<RunSpec, Refusal> {
         Refusal::new(cause, "docs/CONFIGURATION.md lists every key of [run]")
     };
     let (key, value) = pair.split_once('=').ok_or_else(|| refuse(&"it is not KEY=VALUE"))?;
-    // A run's id may not fit into TOML's signed integers.
+    // A run's id and its seed may not fit into TOML's signed integers.
+    if let ("seed", Ok(seed)) = (key, value.parse()) {
+        return Ok(RunSpec { seed, ..spec });
+    }
     let origin = spec.origin.take();
-    let mut table = toml::Table::try_from(spec).map_err(|error| refuse(&error))?;
-    let (inner, key) = match key.split_once('.') {
-        None => (Some(&mut table), key),
-        Some((name, key)) => (table.get_mut(name).and_then(toml::Value::as_table_mut), key),
+    let seed = Some(mem::take(&mut spec.seed)).filter(|_| key != "seed");
+    let table = toml::Table::try_from(spec).map_err(|error| refuse(&error))?;
+    let with = |value: toml::Value| -> Result<RunSpec, Refusal> {
+        let mut table = table.clone();
+        let (inner, key) = match key.split_once('.') {
+            None => (Some(&mut table), key),
+            Some((name, key)) => (table.get_mut(name).and_then(toml::Value::as_table_mut), key),
+        };
+        inner.ok_or_else(|| refuse(&"[run] has no such table"))?.insert(key.into(), value);
+        table.try_into().map_err(|error| refuse(&error))
     };
-    let inner = inner.ok_or_else(|| refuse(&"[run] has no such table"))?;
-    // A shell has usually eaten the quotes around a string.
-    inner.insert(key.into(), value.parse().unwrap_or_else(|_| value.into()));
-    Ok(RunSpec { origin, ..table.try_into().map_err(|error| refuse(&error))? })
+    // A shell has usually eaten the quotes around a string, which may then look like a number.
+    let spec = match value.parse() {
+        Ok(typed) => with(typed).or_else(|refusal| with(value.into()).or(Err(refusal))),
+        Err(_) => with(value.into()),
+    }?;
+    Ok(RunSpec { origin, seed: seed.unwrap_or(spec.seed), ..spec })
 }
 
 #[cfg(test)]
@@ -176,6 +187,18 @@ mod tests {
         let origin = serde_json::from_value(origin).unwrap();
         let spec = RunSpec { origin, ..RunSpec::default() };
         assert_eq!(super::set(spec.clone(), "seed=7").unwrap(), RunSpec { seed: 7, ..spec });
+    }
+
+    #[test]
+    fn a_key_is_set_beside_any_seed_and_a_name_may_look_like_a_number() {
+        let spec = super::set(RunSpec::default(), &format!("seed={}", u64::MAX)).unwrap();
+        assert_eq!(spec.seed, u64::MAX);
+        for name in ["2027", "1e3", "true"] {
+            let named = super::set(spec.clone(), &format!("name={name}")).unwrap();
+            assert_eq!(named, RunSpec { name: name.into(), ..spec.clone() });
+        }
+        assert_eq!(super::set(spec.clone(), "seed=1_000").unwrap().seed, 1000);
+        assert!(super::set(spec, "seed=-1").is_err());
     }
 
     #[test]
