@@ -195,6 +195,20 @@ fn groups_without_a_batch_make_no_other_look_slow() {
 }
 
 #[test]
+fn a_group_without_a_batch_keeps_no_later_one_on_trial() {
+    use spareline_protocol::{Command, PlanChange, Step};
+    let mut shape = Shape::plain(1, 1);
+    (shape.counts_epochs, shape.last_step) = (true, Some(Step(1000)));
+    (shape.spec.min_groups, shape.spares_per_domain) = (1, 3);
+    let mut world = at_step(shape, 0, 12);
+    for groups in [2, 3] {
+        world.command(Command::Plan(PlanChange::Resize(groups)));
+        watch(&mut world, MINUTE / 2);
+        assert_eq!(world.run_state().unwrap().contributors().len(), groups as usize);
+    }
+}
+
+#[test]
 fn a_slow_host_that_also_delays_the_rest_of_the_step_does_not_raise_its_own_limit() {
     let [compute_time, sum_sync_time] = [200, 100].map(Duration::from_millis);
     let mut shape = Shape { compute_time, sum_sync_time, ..Shape::plain(2, 1) };

@@ -140,7 +140,8 @@ fn pair(view: View, mut new: Vec<GroupId>, old: Vec<GroupId>, may_die: &GroupSet
         return Vec::new();
     }
     // The first is most likely the main group, whose evaluation would hold up a batch that it must lend.
-    let old = old.into_iter().rev().filter(|&it| !may_die.contains(it));
+    let has_batches = |it: GroupId| it.0 < run_state.dealt_groups();
+    let old = old.into_iter().rev().filter(|&it| !may_die.contains(it) && has_batches(it));
     new.into_iter().zip(old.cycle()).map(|(by, of)| Check { of, by }).collect()
 }
 
