@@ -2,6 +2,7 @@
 
 import json
 from contextlib import suppress
+from io import StringIO
 from unittest.mock import MagicMock
 
 import pytest
@@ -92,20 +93,20 @@ def test_a_process_that_has_finished_a_step_does_not_get_it_again(stub):
 @pytest.mark.parametrize("asks_in", [2, 3])
 def test_on_step_is_repeated_on_its_own_state_if_it_has_asked_for_the_main_one(stub, asks_in: int):
     def on_step(commit: spareline.Commit) -> None:
-        calls.append(commit.step)
+        calls.write(f"{commit.step}")  # A list would go back for the repeat.
         state["total"] += model.weight.item()
         if state["total"] > 10:
             run.stop()
         if commit.step == asks_in and run.is_main:
             saved.append((commit.step, state["total"]))
 
-    stub.not_main_in, state, calls, saved = {3}, {"total": 1.5}, [], []
+    stub.not_main_in, state, calls, saved = {3}, {"total": 1.5}, StringIO(), []
     model, run = climbing(state={"counts": state}, on_step=on_step)
     for batch in run.batches(lambda _: torch.ones(1), steps=9):
         (-model(batch)).sum().backward()
         run.step()
     assert saved == [(2, 4.5) if asks_in == 2 else (3, 7.5)]
-    assert (calls.count(3), state["total"], stub.step) == (asks_in - 1, 11.5, 4)
+    assert (calls.getvalue().count("3"), state["total"], stub.step) == (asks_in - 1, 11.5, 4)
 
 
 @pytest.mark.parametrize("lost", [2, 4])
