@@ -262,6 +262,16 @@ def test_a_script_that_leaves_its_loop_by_itself_halts_the_run(cluster: Cluster,
     assert "hint: call run.stop()" in cluster.output()
 
 
+def test_an_early_exit_halts_a_run_whose_machine_has_its_own_credentials(machines: Machines):  # noqa: F811
+    shutil.rmtree(keys := machines.out / "keys")
+    subprocess.run([SPARELINE, "credentials", keys, "--machine=a"], check=True)
+    (keys / "host@a.pem").replace(keys / "host.pem")
+    machines.begin("groups=1")
+    launcher = machines.add("a", 1, SCRIPT, machines.out, "exit", FOREVER)
+    assert launcher.wait(PATIENCE_S) == 3, machines.output()
+    assert "hint: call run.stop()" in machines.output()
+
+
 @pytest.mark.parametrize(
     ("kind", "sign"),
     [

@@ -216,7 +216,10 @@ impl Ending {
             let commands =
                 news.iter().map(|it| Command::Epilogue { end: end.id, news: it.clone() });
             commands.for_each(|command| leader.send(command));
-            self.deserter.iter().for_each(|host| leader.tell_of_early_exit(host));
+            if let Some(host) = hosts.iter().find(|it| self.deserter.as_deref() == Some(it.name()))
+            {
+                leader.tell_of_early_exit(host.name(), &host.machine);
+            }
             (self.news, self.sent_at) = (news, Some(Instant::now()));
         }
     }

@@ -150,7 +150,7 @@ impl ToLeader {
     }
 
     /// Halts the run, which would otherwise ignore what the script has decided on one host.
-    pub fn tell_of_early_exit(&self, host: &str) {
+    pub fn tell_of_early_exit(&self, host: &str, machine: &str) {
         let message = "the script ended by itself before the run had, as by `break` or \
             `sys.exit(0)`\n\nhint: call run.stop() instead, and let the loop end by itself";
         self.send(Command::ScriptFailed(ScriptError {
@@ -160,7 +160,7 @@ impl ToLeader {
             during: ScriptActivity::Refused,
             block: None,
             host: host.into(),
-            machine: host.into(),
+            machine: machine.into(),
         }));
     }
 
