@@ -6,7 +6,7 @@
 
 **Cause.** Any `place.json` at the old path was taken for the original's. The inode alone cannot decide, since a copy may have taken that place.
 
-**Fix.** The file notes when it was first written. Copies share that time, and other runs do not.
+**Fix.** The file has a number that copies share, and other runs do not: the time of the folder's first start, or [the run's id](9c8-signals-2-a-backup-shares-its-store.md) if it has a log already.
 
 **Test.** `a_renamed_folder_is_no_copy_of_a_new_run_at_its_old_path` in `crates/coordinator/runtime/src/place.rs`.
 

@@ -30,8 +30,8 @@ struct Place {
     folder: PathBuf,
     /// A rename keeps the folder's inode, and a copy gets another. It is 0 if it is not known.
     inode: u64,
-    /// When the first record was made. Copies share that, and other runs do not. It is 0 if not known.
-    begun_ns: u64,
+    /// A number that copies share, and other runs do not. It is 0 if it is not known.
+    lineage: u64,
     /// The machine on which it was last used, if that is known.
     machine: Option<String>,
     /// The store that the folder uses.
@@ -54,6 +54,11 @@ pub(crate) async fn settle(
     let saved = read(folder)?;
     let mut place = saved.clone().unwrap_or_else(|| Place::new(folder));
     let (run, logged_store) = labelled.unzip();
+    if place.lineage == 0 {
+        // A folder that has a log may have copies already, which must come to the same number.
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        place.lineage = run.map_or(now, |it| it.0);
+    }
     let logged_store = logged_store.flatten();
     let before = place.store.clone().or(logged_store.clone());
     let store = configured.map(str::to_owned).or(before.clone());
@@ -81,9 +86,6 @@ pub(crate) async fn settle(
     }
     place.former_stores.retain(|it| Some(it) != store.as_ref());
     place.store = store;
-    if place.begun_ns == 0 {
-        place.begun_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
-    }
     // A coordinator must start on a full disk. Its next start comes to the same result.
     if saved.as_ref() != Some(&place)
         && let Err(error) = place.write(folder)
@@ -167,7 +169,7 @@ impl Place {
 
     /// Whether the recorded path has this folder or a copy, and not nothing or a new run's.
     fn is_still_there(&self) -> bool {
-        let is_other = |it: Place| ![0, self.begun_ns].contains(&it.begun_ns) && self.begun_ns != 0;
+        let is_other = |it: Place| ![0, self.lineage].contains(&it.lineage) && self.lineage != 0;
         self.folder.join(FILE).exists() && !read(&self.folder).ok().flatten().is_some_and(is_other)
     }
 
@@ -387,8 +389,22 @@ mod tests {
         assert_eq!(rig.start("a", "s").await, Ok(0));
         assert!(rig.start("renamed", "s").await.is_err(), "a copy has taken its place");
         fs::remove_file(rig.path("a").join(FILE)).unwrap();
-        assert_eq!(rig.start("a", "s").await, Ok(0));
+        settle(&rig.path("a"), rig.path("s").to_str(), None).await.unwrap();
         assert_eq!(rig.start("renamed", "s").await, Ok(0));
+    }
+
+    #[tokio::test]
+    async fn a_backup_of_an_earlier_release_is_no_new_run() {
+        let rig = Rig::new().await;
+        Place { lineage: 0, ..read(&rig.path("a")).unwrap().unwrap() }
+            .write(&rig.path("a"))
+            .unwrap();
+        rig.copy("a", "backup");
+        assert_eq!(rig.start("a", "s").await, Ok(0));
+        fs::rename(rig.path("a"), rig.path("aside")).unwrap();
+        rig.copy("backup", "a");
+        assert_eq!(rig.start("a", "s").await, Ok(0));
+        assert!(rig.start("aside", "s").await.unwrap_err().contains("is a copy of"));
     }
 
     #[tokio::test]
