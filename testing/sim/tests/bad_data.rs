@@ -102,6 +102,15 @@ fn a_bad_batch_is_skipped_and_costs_no_host() {
 }
 
 #[test]
+fn a_spike_in_a_step_that_makes_up_batches_costs_no_other_batch() {
+    let mut world = start(Shape { counts_epochs: true, last_step: Some(Step(5)), ..shape() });
+    world.inflict(Fault::BadBatch(GroupId(1), Flaw::LossSpike), Duration::ZERO);
+    let node = holder(&world, "g1r0");
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+    assert_eq!(skips(&commit(&mut world, 2)), [(1, SkipReason::Loss)]);
+}
+
+#[test]
 fn a_machine_that_computes_wrongly_is_replaced_and_its_batch_is_kept() {
     type Inflict = fn(Node) -> Fault;
     let faults: [(Inflict, _, _); _] = [

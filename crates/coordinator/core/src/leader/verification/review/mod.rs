@@ -411,7 +411,7 @@ fn keeps_a_checker(view: View, kept: &GroupSet) -> bool {
 }
 
 fn skip_overflow(view: View) -> Option<Entry> {
-    has_overflowed(view).then(|| skip_step(view, SkipReason::Overflow))
+    has_overflowed(view).then(|| skip_step(view, SkipReason::Overflow, GroupSet::default()))
 }
 
 /// Whether the round's sum is not finite, so that its votes will never be complete.
@@ -533,7 +533,7 @@ fn cannot_load(view: View, group: GroupId, batch: &Batch) -> bool {
     passes.any(|it| it.awaiting_data.contains(&batch.part.group))
 }
 
-/// Skips every batch of the step if its loss or its gradient norm is beyond the run's policy.
+/// Skips the step's batches if its loss or its gradient norm is beyond the run's policy.
 pub(crate) fn skip_spike(view: View, results: &StepResults) -> Option<Entry> {
     let step = Baseline::of_step(results.norm_range(), results.loss(view));
     let checked_loss = || results::checked_loss(view).map(|it| it / results.divisor());
@@ -544,27 +544,30 @@ pub(crate) fn skip_spike(view: View, results: &StepResults) -> Option<Entry> {
         value.is_some_and(|value| limits.any(|limit| value > limit || value.is_nan()))
     };
     let is_spike = |loss| exceeds(loss, policy.max_loss, policy.loss_spike_factor, usual.loss);
-    let reason = if is_replay(view) {
-        return None;
-    } else if is_spike(step.loss) && is_spike(checked_loss().or(step.loss)) {
-        SkipReason::Loss
-    } else if exceeds(
-        step.grad_norm,
-        policy.max_grad_norm,
-        policy.grad_norm_spike_factor,
-        usual.grad_norm,
-    ) {
-        SkipReason::GradNorm
-    } else {
-        return None;
+    let is_steep =
+        |norm| exceeds(norm, policy.max_grad_norm, policy.grad_norm_spike_factor, usual.grad_norm);
+    let parts = |is_beyond: &dyn Fn(&Batch) -> bool| {
+        results.batches.iter().filter(|it| is_beyond(it)).map(|it| it.part.group).collect()
     };
-    Some(skip_step(view, reason))
+    if is_replay(view) {
+        None
+    } else if is_spike(step.loss) && is_spike(checked_loss().or(step.loss)) {
+        let lowest = results::lowest_losses(view);
+        Some(skip_step(view, SkipReason::Loss, parts(&|it| is_spike(it.loss(&lowest)))))
+    } else if is_steep(step.grad_norm) {
+        Some(skip_step(view, SkipReason::GradNorm, parts(&|it| is_steep(it.own().norm()))))
+    } else {
+        None
+    }
 }
 
 /// One faulty machine can push a whole step over a limit, so each batch is first computed by the next
 /// group. A wrong machine is then evicted, and the step goes on with the batches that it has. A group
 /// that trains alone repeats its passes, which undoes a passing fault.
-fn skip_step(view: View, reason: SkipReason) -> Entry {
+///
+/// A step that makes up batches may have hundreds. It skips only those that are `beyond` the limit
+/// themselves, if there are any.
+fn skip_step(view: View, reason: SkipReason, beyond: GroupSet) -> Entry {
     let checks = sampling::unchecked_parts(view);
     let is_alone = view.run_state.participants().len() == 1;
     if !checks.is_empty() && !is_replay(view) {
@@ -572,7 +575,9 @@ fn skip_step(view: View, reason: SkipReason) -> Entry {
     } else if is_alone && view.run_state.reviews().back_offs == 0 && !is_replay(view) {
         return entry(view, Review::Retry, &[]);
     }
-    skip(view, view.run_state.round().groups.iter().map(|group| (group, reason)).collect())
+    let is_whole = view.run_state.made_up().is_empty() || beyond.is_empty();
+    let parts = if is_whole { view.run_state.round().groups.clone() } else { beyond };
+    skip(view, parts.iter().map(|part| (part, reason)).collect())
 }
 
 /// Skips the next batches of these groups, which have ended their hosts.

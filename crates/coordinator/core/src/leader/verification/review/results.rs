@@ -24,6 +24,14 @@ impl Batch {
     pub fn own(&self) -> &GroupResult {
         &self.results[0]
     }
+
+    /// The loss of a step that had only this batch, given the [`lowest_losses`].
+    pub fn loss(&self, lowest: &BTreeMap<(GroupId, usize), f32>) -> Option<f64> {
+        let ranks = lowest.range((self.part.group, 0)..=(self.part.group, usize::MAX));
+        let (count, sum) = (ranks.clone().count(), ranks.map(|it| f64::from(*it.1)).sum::<f64>());
+        let divisor = f64::from(self.own().pass.as_ref()?.whole.divisor);
+        (count > 0).then(|| sum / count as f64 / if divisor > 0.0 { divisor } else { 1.0 })
+    }
 }
 
 pub struct StepResults {
@@ -250,20 +258,30 @@ pub fn checked(view: View, Check { of, by }: Check) -> Option<GroupResult> {
 /// The step's loss if each batch counts with the lowest that any group has got from it, so that one
 /// machine cannot raise it. It is `None` until every group has checked a batch.
 pub fn checked_loss(view: View) -> Option<f64> {
-    let mut lowest = BTreeMap::new();
     for group in view.run_state.participants().iter() {
         let mut has_checked = false;
+        for host in view.members(group) {
+            has_checked |= view.passes(host)?.losses.iter().any(|&(of, _)| of != group);
+        }
+        has_checked.then_some(())?;
+    }
+    let lowest = lowest_losses(view);
+    let sum: f64 = lowest.values().copied().map(f64::from).sum();
+    Some(sum / lowest.len() as f64)
+}
+
+/// For each part and each rank, the lowest loss that any group has got.
+pub fn lowest_losses(view: View) -> BTreeMap<(GroupId, usize), f32> {
+    let mut lowest = BTreeMap::new();
+    for group in view.run_state.participants().iter() {
         for (rank, host) in view.members(group).enumerate() {
-            for &(of, loss) in &view.passes(host)?.losses {
-                has_checked |= of != group;
+            for &(of, loss) in view.passes(host).iter().flat_map(|it| &it.losses) {
                 let known = lowest.entry((of, rank)).or_insert(loss);
                 *known = loss.min(*known);
             }
         }
-        has_checked.then_some(())?;
     }
-    let sum: f64 = lowest.values().copied().map(f64::from).sum();
-    Some(sum / lowest.len() as f64)
+    lowest
 }
 
 /// What a group has made of a pass, once each of its ranks has reported it.
