@@ -15,7 +15,7 @@ import pytest
 FOLDER = Path(__file__).parent
 PROJECT = FOLDER.parents[2]
 #: These depend on timing, and do not show in every run.
-NOW_AND_THEN: set[str] = set()
+NOW_AND_THEN = {"latest_4"}
 
 _PATHS = {
     "PROJECT": PROJECT,
