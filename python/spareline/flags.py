@@ -51,7 +51,7 @@ class Flags:
                 is_used_up = changed or any(map(_is_a_librarys_iterator, holders))
                 changes = [] if is_used_up else changes
             for holder, key, old, new in changes:
-                is_plain = isinstance(holder, _COLLECTIONS) or (_is_plain(old) and _is_plain(new))
+                is_plain = isinstance(holder, _COLLECTIONS) or all(map(_has_only_plain, (old, new)))
                 if is_plain or not self._only_plain:
                     self._earlier.setdefault((id(holder), key), (holder, key, old))
                     self._left[id(holder)] = new
@@ -131,6 +131,13 @@ def _is_a_librarys_iterator(it: object) -> bool:
 
 def _is_plain(value: object) -> bool:
     return value is None or value is _MISSING or isinstance(value, Number | str | date)
+
+
+def _has_only_plain(value: object, depth: int = 2) -> bool:
+    """Such as a schedule, or a window of losses."""
+    if depth and isinstance(value, (tuple, *_COLLECTIONS)) and len(value) <= _ITEMS_MAX:
+        return all(_has_only_plain(it, depth - 1) for it in list(value))
+    return _is_plain(value)
 
 
 def _read(holder: Any) -> dict[Any, Any]:

@@ -6,6 +6,7 @@ import sys
 import threading
 from collections import deque
 from contextlib import closing
+from io import StringIO
 
 import pytest
 import torch
@@ -152,6 +153,23 @@ def test_a_repeat_does_not_use_up_the_next_milestone(stub, monkeypatch, kind):
     climb(model, run := run_of(model, on_step=on_step))
     is_repeated = kind in (list, deque)
     assert saved == [3] * is_repeated + [4, 6] and ({"lost_work": 3} in reports) != is_repeated
+
+
+@pytest.mark.parametrize("kind", [list, tuple])
+def test_a_list_that_is_assigned_anew_goes_back_for_a_repeat(stub, kind):
+    def on_step(commit: spareline.Commit) -> None:
+        nonlocal due, later, window
+        window.append(commit.step)
+        if commit.step >= due:
+            due, later = later[0], later[1:]
+            if run.is_main:
+                saved.write(f"{window}")
+            window = []
+
+    due, later, window = 3, kind([4, 6, 98, 99]), []
+    stub.not_main_in, saved, model = {3}, StringIO(), climber()
+    climb(model, run := run_of(model, on_step=on_step))
+    assert saved.getvalue() == "[1, 2, 3][4][5, 6]"
 
 
 def test_work_that_a_repeat_does_not_reach_is_reported(stub, monkeypatch):
