@@ -356,6 +356,20 @@ def test_all_gather_stacks_the_ranks_as_under_ddp(stub, tmp_path, sync_grads: bo
     assert set(seen) == {(True, sync_grads)}
 
 
+def test_all_gather_adds_no_dimension_for_a_script_that_handles_one_device(stub, tmp_path):
+    class Gathering(script.Classifier):
+        def training_step(self, batch, batch_idx):
+            gathered = [self.all_gather({"rows": it})["rows"] for it in batch]
+            if self.trainer.world_size > 1:
+                gathered = [it.flatten(0, 1) for it in gathered]
+            seen.extend(map(torch.equal, gathered, batch))
+            return super().training_step(batch, batch_idx)
+
+    seen = []
+    script.fit(script.build(SparelineStrategy(), tmp_path, max_steps=1), Gathering())
+    assert set(seen) == {True}
+
+
 def test_a_lightning_checkpoint_is_not_resumed(stub, tmp_path):
     plain = script.build("auto", tmp_path, max_steps=1)
     script.fit(plain, script.Classifier())

@@ -29,6 +29,7 @@ from spareline.integrations.first_weights import check_borrowers
 from spareline.integrations.hooks import replaced, scripts_hooks
 from spareline.integrations.lightning import logs
 from spareline.integrations.lightning.folders import Folders
+from spareline.integrations.lightning.gathering import caller_handles_one_device
 from spareline.integrations.lightning.loop import Loop
 from spareline.integrations.lightning.splits import around_splits_by_rank, draw_as_in_fit
 from spareline.integrations.lightning.start_hooks import from_rank_zero, share_statistics
@@ -351,6 +352,8 @@ class SparelineStrategy(_Strategy, SingleDeviceStrategy):
 
     def all_gather(self, tensor: Tensor, group: Any = None, sync_grads: bool = False) -> Tensor:
         """As under DDP with one rank. `SingleDeviceStrategy` would add no dimension."""
+        if caller_handles_one_device():
+            return tensor
         return torch.stack([tensor if sync_grads else tensor.detach()])
 
     def _show_rank(self, is_main: bool) -> None:
