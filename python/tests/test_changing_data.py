@@ -76,6 +76,8 @@ def test_a_loaders_worker_is_refused_the_current_step():
     loader = DataLoader(range(8), num_workers=1, collate_fn=lambda _: torch.ones(run.current_step))
     with pytest.raises(BadInputError, match="current_step"):
         trained_on(model, run, loader)
+    # The garbage collector would close the pipes of these unused workers twice.
+    assert not multiprocessing.active_children()
 
 
 def test_a_stream_that_holds_the_model_reads_the_present_weights():
