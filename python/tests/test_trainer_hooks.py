@@ -275,6 +275,24 @@ def test_a_step_that_is_given_again_is_counted_once(stub, train):
     assert (callbacks[0].value, callbacks[0].ends) == (12, 12)
 
 
+@pytest.mark.parametrize("train", ["huggingface"], indirect=True)
+def test_a_count_among_an_exportable_states_arguments_is_saved(train):
+    class Exporting(transformers.TrainerCallback, transformers.trainer_callback.ExportableState):
+        def __init__(self, seen=0):
+            self.seen, self.setting = seen, len(callbacks)
+            callbacks.append(self)
+
+        def on_step_end(self, *_, **__):
+            self.seen += 1
+
+        def state(self):
+            return {"args": {"seen": self.seen, "setting": self.setting}, "attributes": {}}
+
+    callbacks: list[Exporting] = []
+    train(Exporting, 4)
+    assert (callbacks[-1].seen, callbacks[-1].setting) == (12, 1)
+
+
 def test_a_group_that_is_given_a_step_writes_what_rank_zero_would_have(stub, train):
     class Writing(Hooks):
         def __init__(self):

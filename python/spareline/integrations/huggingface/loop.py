@@ -12,7 +12,8 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from copy import deepcopy
-from functools import partial
+from functools import cache, partial
+from inspect import isfunction
 from operator import attrgetter
 from pathlib import Path
 from typing import Any
@@ -33,6 +34,7 @@ from spareline.integrations.hooks import (
     HookChecks,
     check_marked_hooks,
     deferring,
+    names_in,
     overrides,
     replaced,
     runs_at_commit,
@@ -630,11 +632,26 @@ class _Exported:
         self._callback = callback
 
     def state_dict(self) -> Any:
-        return self._callback.state()["attributes"]
+        callback, state = self._callback, self._callback.state()
+        if _has_commit_hook(callback):  # Stored runs have digests of just these.
+            return state["attributes"]
+        # An argument that a hook assigns is state too. Any other is a setting of this job.
+        assigned, values = _names_in_hooks(type(callback)), vars(callback)
+        names = (it for it in state.get("args", ()) if f"{it}=" in assigned and it in values)
+        plain = (it for it in names if isinstance(values[it], int | float | str | None))
+        return {it: values[it] for it in plain} | dict(state["attributes"])
 
     def load_state_dict(self, attributes: Mapping[str, Any]) -> None:
         for name, value in attributes.items():
             setattr(self._callback, name, value)
+
+
+@cache
+def _names_in_hooks(kind: type) -> set[str]:
+    """Of the script's own methods, other than the constructor."""
+    names = (it for it in dir(kind) if it != "__init__" and isfunction(getattr(kind, it, None)))
+    methods = scripts_hooks([kind], *names)
+    return set().union(*(names_in(it) for it in methods))
 
 
 def _saved_states(callbacks: list[Any]) -> dict[str, Any]:
