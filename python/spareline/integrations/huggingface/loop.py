@@ -636,7 +636,8 @@ class _Exported:
         if _has_commit_hook(callback):  # Stored runs have digests of just these.
             return state["attributes"]
         # An argument that a hook assigns is state too. Any other is a setting of this job.
-        assigned, values = _names_in_hooks(type(callback)), vars(callback)
+        kind: type = type(callback)
+        assigned, values = _names_in_hooks(kind), vars(callback)
         names = (it for it in state.get("args", ()) if f"{it}=" in assigned and it in values)
         plain = (it for it in names if isinstance(values[it], int | float | str | None))
         return {it: values[it] for it in plain} | dict(state["attributes"])
