@@ -8,7 +8,6 @@ Ids: 9c8-K57. It was a known issue, and is narrower than it was listed.
 
 **What was tried.** Staged as it was listed, with workers five seconds ahead, it does not show: `hosts_may_start_long_before_a_stopped_runs_coordinators` passes without a change.
 
-**Fix.** It did show if the coordinators were killed between writing the stop's entry and applying it, as followers are when all are ended right after `stop --wait`. An ending is at least as old as the last write of the log that has it, so a coordinator without a note takes that file's age.
-`hosts_may_start_long_before_coordinators_that_have_not_noted_the_stop` fails without that.
+**What stays.** It still happens if the new leader was down at the stop, or was killed before it had noted it. The log has the stop's time, but by another machine's clock. With skew, a restarted worker of the old job would then undo an operator's stop, so we did not use it.
 
-**What stays.** A coordinator that was down at the stop lacks the entry, and cannot win the first election. The workers still exit if it takes over in a second one, before the first leader has admitted any of them. The log has the stop's time, but by another machine's clock. With skew, a restarted worker of the old job would then undo an operator's stop, so we did not use it.
+**A fix that was taken back.** A coordinator without a note took the ending to be as old as the last write of its log. That cured the staged case on an idle machine. In a loaded run, workers that had started within half a second of that write were still sent home, and we did not find out why.

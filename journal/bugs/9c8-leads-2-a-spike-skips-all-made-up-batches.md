@@ -8,6 +8,6 @@
 
 **Fix.** Such a step skips only the batches that are beyond the limit themselves. A batch counts with the lowest loss that any group has got from it. If no batch is beyond the limit, all are skipped, as in any other step.
 
-**Test.** `test_a_spike_in_a_step_that_makes_up_batches_costs_no_other_batch`.
+**Test.** `a_spike_in_a_step_that_makes_up_batches_costs_no_other_batch`.
 
 **Limits.** In a step that spikes, a sound batch whose own loss exceeds the limit is skipped too. A sum that overflows still skips the whole step.

@@ -203,16 +203,6 @@ fn a_grown_run_may_need_more_groups_than_it_began_with() {
 
 #[test]
 fn hosts_may_start_long_before_a_stopped_runs_coordinators() {
-    start_hosts_first(|_| {});
-}
-
-/// A follower that is killed right after the stop has the entry, and has not applied it.
-#[test]
-fn hosts_may_start_long_before_coordinators_that_have_not_noted_the_stop() {
-    start_hosts_first(|note| std::fs::remove_file(note).unwrap());
-}
-
-fn start_hosts_first(treat_note: fn(std::path::PathBuf)) {
     let mut cluster = Cluster::training();
     cluster.run("stop --wait");
     let stopped = cluster.until("it has stopped", |it| it.state == State::Stopped);
@@ -221,7 +211,6 @@ fn start_hosts_first(treat_note: fn(std::path::PathBuf)) {
         eventually("it knows of the end", || cluster.path(name).join("ended.json").metadata().ok());
     }
     cluster.kill(&COORDINATORS);
-    COORDINATORS.into_iter().for_each(|name| treat_note(cluster.path(name).join("ended.json")));
     cluster.start(&HOSTS);
     std::thread::sleep(std::time::Duration::from_secs(5));
     cluster.start(&COORDINATORS);

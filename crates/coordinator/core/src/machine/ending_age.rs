@@ -4,15 +4,13 @@ use std::time::Duration;
 
 use spareline_protocol::{LogId, Now};
 
-/// A coordinator that has no record of an ending from before its start takes it to be at least this
-/// much older than itself, so that hosts which were started together with it count as a new job.
+/// A coordinator that has no record of an ending from before its start takes it to be this much
+/// older than itself, so that hosts which were started together with it count as a new job.
 const STARTED_TOGETHER: Duration = Duration::from_secs(2);
 
 pub(super) struct EndingAge {
     /// See [`Config::known_ending`](super::Config::known_ending).
     remembered: Option<(LogId, Duration)>,
-    /// The end of the log that an earlier process has left, and how long ago that was written.
-    pub stored: Option<(LogId, Duration)>,
     pub start_delay: Duration,
     /// The run's ending, a time, and how old the ending was at that time.
     ending: Option<(LogId, Now, Duration)>,
@@ -20,7 +18,7 @@ pub(super) struct EndingAge {
 
 impl EndingAge {
     pub fn new(remembered: Option<(LogId, Duration)>) -> Self {
-        Self { remembered, stored: None, start_delay: Duration::ZERO, ending: None }
+        Self { remembered, start_delay: Duration::ZERO, ending: None }
     }
 
     /// `started_after_index` is the end of the log when this process first caught up with it.
@@ -32,9 +30,7 @@ impl EndingAge {
             // The log may have gone back to an earlier ending.
             Some((known, age)) if log_id <= known => (log_id, Now::ZERO, age + self.start_delay),
             _ if started_after_index.is_none_or(|last| log_id.index <= last) => {
-                let stored = self.stored.filter(|&(last, _)| log_id <= last);
-                let age = stored.map_or(STARTED_TOGETHER, |(_, age)| age.max(STARTED_TOGETHER));
-                (log_id, Now::ZERO, age + self.start_delay)
+                (log_id, Now::ZERO, STARTED_TOGETHER + self.start_delay)
             }
             _ => (log_id, now, Duration::ZERO),
         });

@@ -95,12 +95,6 @@ impl Coordinator {
         self.ending_age.start_delay = by;
     }
 
-    /// Says how long before `now` was zero the log was last written. An ending in it is no younger,
-    /// even if the earlier process was killed before it had applied that.
-    pub fn inherit_log_age(&mut self, age: Duration) {
-        self.ending_age.stored = Some((self.replica.status().last, age));
-    }
-
     /// This coordinator's Raft replica.
     pub fn replica(&self) -> &Replica {
         &self.replica

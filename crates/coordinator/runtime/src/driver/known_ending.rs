@@ -17,11 +17,6 @@ pub(super) fn read(folder: &Path) -> Option<(LogId, Duration)> {
     Some((log_id, Duration::try_from_secs_f64(unix_seconds() - at).unwrap_or_default()))
 }
 
-/// How long ago the log was last written. Opening it is a write too.
-pub(super) fn age_of_log(folder: &Path) -> Option<Duration> {
-    folder.join(crate::disk::FILE).metadata().ok()?.modified().ok()?.elapsed().ok()
-}
-
 pub(super) fn write(folder: &Path, ended_by: LogId) {
     let json = serde_json::to_vec(&(ended_by, unix_seconds())).expect("it always encodes");
     if let Err(error) = write_atomically(&folder.join(FILE), &json) {

@@ -448,7 +448,6 @@ impl Driver {
     }
 
     fn start_instance(&mut self) -> Result<(), Refusal> {
-        let log_age = known_ending::age_of_log(&self.dir);
         let (disk, SavedLog { image, label }) = match upgrade::open(&self.dir, &self.hooks) {
             Ok(opened) => opened,
             Err(OpenError::OtherFormat(refusal)) => return Err(refusal),
@@ -484,7 +483,6 @@ impl Driver {
         let mut coordinator = Coordinator::new(config, Replica::new(replica, image));
         coordinator.leave_stores(self.former_stores.clone());
         coordinator.inherit_start(self.process_start);
-        coordinator.inherit_log_age(log_age.unwrap_or_default());
         let snapshots = Snapshots::start(disk.snapshot_writer(), self.inbox.clone());
         self.instance = Ok(Instance { coordinator, disk, snapshots, began: Instant::now() });
         Ok(())
