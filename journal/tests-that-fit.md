@@ -80,3 +80,13 @@ The Rust tests of real processes passed, with the browser and S3. So did a sampl
 and 11 of deployment. Three tests of Slurm were skipped.
 
 One test of drains failed at first, because the disk had less than 4 GiB free and hosts then store no sums. It passed once there was room.
+
+## When CI had passed 35 minutes
+
+The suite had become limited by the CPUs. Three changes removed no test:
+
+| Change | Gain |
+|---|---|
+| The five crates in which the simulator runs have `opt-level = 2`. | Sixteen seeds take 4.8 s of CPU, and took 7.8. |
+| The package's bytecode is compiled once, since CI does not let Python write it. | About 0.8 of the 7.8 s in which a worker starts, in two noisy runs each. |
+| The simulated tests run beside the Rust tests of real processes, and not beside Python's. | Not timed by itself. |

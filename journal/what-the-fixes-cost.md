@@ -50,3 +50,10 @@ Again three runs each, in turns. They do not show which fix costs what. The chec
 |---|---|---|
 | `ddp4` | 1.001, 1.005, 0.994 (+2, +8, -11 ms) | 1.013, 1.020, 1.024 (+20, +32, +39 ms) |
 | `short` | 1.094, 1.159, 1.090 (+13, +22, +13 ms) | 1.184, 1.246, 1.188 (+25, +34, +27 ms) |
+
+The same was timed again at e4931788, which has all later fixes of the step. Its ranges overlap those of 8924a83e.
+
+| Step against plain PyTorch's | 9c8651d9 | e4931788 |
+|---|---|---|
+| `ddp4` | 1.006, 1.006, 1.000 (+9, +10, 0 ms) | 1.014, 1.024, 1.011 (+22, +38, +18 ms) |
+| `short` | 1.109, 1.108, 1.084 (+15, +14, +11 ms) | 1.175, 1.203, 1.142 (+23, +27, +19 ms) |
