@@ -27,7 +27,6 @@ TORCHTITAN_TESTS := --disable-plugin-autoload -p xdist python/tests/test_torchti
 MEGATRON := $(CURDIR)/$(VENV)/megatron
 ON_MEGATRON := PYTHONPATH=$(MEGATRON) TORCHDYNAMO_DISABLE=1 testing/fakegpu/run env
 MEGATRON_TESTS := python/tests/test_megatron.py python/tests/test_torchao.py
-MAKE_BUILT := $(MAKE) --old-file=build --old-file=extension
 IS_LARGE_MACHINE := $(shell test $$(nproc) -ge 24 && echo yes)
 # The tests with "cuda" or "gpu" in their names run on a model of CUDA and NCCL.
 FAKEGPU_TESTS := testing/fakegpu/run env $(PYTEST) --maxprocesses=8 -k 'cuda or gpu' \
@@ -40,8 +39,7 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch test-struck-loops \
 	test-open-bugs test-fixed-bugs test-promises test-promises-short test-older-torch-short \
 	test-ports test-wheel fuzz build extension release environments wheel docs lint licenses \
-	advisories format golden test-kubernetes test-stores test-simulated test-megatron test-megatron-full \
-	test-processes
+	advisories format golden test-kubernetes test-stores test-simulated test-megatron test-megatron-full
 
 quick: build extension
 	$(MAKE) --jobs=3 --keep-going --output-sync --old-file=extension lint quick-rust quick-python
@@ -57,15 +55,12 @@ quick-python: extension
 	$(PYTEST) --quiet -rfE --numprocesses=$$(nproc) -m 'not e2e or quick' python/tests
 
 test: build extension $(TORCHTITAN)/.ready $(MEGATRON)/.ready
-	$(MAKE_BUILT) --jobs=2 --output-sync=line test-processes test-simulated
-
-test-processes: build extension
 # The two patterns match all but `simulated`.
 	$(CARGO_TEST) --no-fail-fast --lib --bins --test '[!s]*' --test 's[!i]*'
 	$(CARGO_TEST) --no-fail-fast --doc
-	$(MAKE_BUILT) test-python
+	$(MAKE) --jobs=2 --old-file=build --old-file=extension --output-sync test-python test-simulated
 # Each of these ends with a few long runs, which leave most of a large machine idle.
-	$(MAKE_BUILT) --jobs=$(if $(IS_LARGE_MACHINE),4,1) --output-sync \
+	$(MAKE) --jobs=$(if $(IS_LARGE_MACHINE),4,1) --old-file=build --old-file=extension --output-sync \
 		test-fakegpu test-torchtitan test-megatron test-deploy
 
 # The Rust tests start an S3 server from the environment.

@@ -83,10 +83,11 @@ One test of drains failed at first, because the disk had less than 4 GiB free an
 
 ## When CI had passed 35 minutes
 
-The suite had become limited by the CPUs. Three changes removed no test:
+The suite had become limited by the CPUs. Two changes removed no test:
 
 | Change | Gain |
 |---|---|
 | The five crates in which the simulator runs have `opt-level = 2`. | Sixteen seeds take 4.8 s of CPU, and took 7.8. |
 | The package's bytecode is compiled once, since CI does not let Python write it. | About 0.8 of the 7.8 s in which a worker starts, in two noisy runs each. |
-| The simulated tests run beside the Rust tests of real processes, and not beside Python's. | Not timed by itself. |
+
+We also ran the simulated tests beside the drills, at the lowest priority, and took that back. The drills' steps of 0.1 s then took 0.67 s, and one drill missed its limit on a stall.
