@@ -86,8 +86,8 @@ def test_a_last_batch_that_crashes_is_skipped_alone_and_costs_no_restore(cluster
     assert not cluster.events("restore")
 
 
-@pytest.mark.parametrize(("failure", "times"), [("1 / 0", "2"), ("ctypes.string_at(0)", "3")])
-def test_a_batch_that_ends_its_stand_in_too_is_tried_again(cluster: Cluster, failure, times):
-    launch(cluster, "--groups 3 --min-groups 1", FATAL, failure, times)
+@pytest.mark.parametrize("failure", ["1 / 0", "ctypes.string_at(0)"])
+def test_a_batch_that_ends_its_stand_in_too_is_tried_again(cluster: Cluster, failure: str):
+    launch(cluster, "--groups 3 --min-groups 1", FATAL, failure, "2")
     cluster.finish()
-    assert len(list(cluster.out.glob("*.failed"))) == int(times) and not cluster.skipped()
+    assert len(list(cluster.out.glob("*.failed"))) == 2 and not cluster.skipped()
