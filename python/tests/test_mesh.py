@@ -195,7 +195,8 @@ def test_the_drain_of_a_rank_whose_set_up_cannot_be_repeated_ends(cluster: Clust
     options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 1"
     cluster.launch(options, HERE / "drain_script.py", set_up)
     cluster.train(groups=2)
-    cluster.command("drain", "--wait", cluster.holder(1, 0))
+    # Two processes start over meanwhile, one after the other.
+    cluster.command("drain", "--wait", cluster.holder(1, 0), seconds=PATIENCE_S)
     cluster.train(groups=2)
     assert not cluster.events("restore")
 

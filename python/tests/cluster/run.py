@@ -46,13 +46,13 @@ class Cluster:
     def output(self) -> str:
         return (self.out / "output").read_text()
 
-    def command(self, *words: object, check: bool = True) -> str:
+    def command(self, *words: object, check: bool = True, seconds: float = 60) -> str:
         done = subprocess.run(
             [SPARELINE, *words],
             env=os.environ | self.access,
             capture_output=True,
             text=True,
-            timeout=60,
+            timeout=seconds,
         )
         assert done.returncode == 0 or not check, done.stdout + done.stderr
         return done.stdout
