@@ -161,7 +161,9 @@ def test_signals_before_a_replay_has_ended_save_the_last_step_or_say_that_they_h
     """To the leader, the SIGTERM of a host that has come back alone is a drain, and no stop."""
     store, sums = machines.dir / "store", "auto" if has_sums else "off"
     settings = "groups=2", "checkpoint_every_steps=0", f"store={store}", f"stored_sums={sums}"
-    machines.begin(*settings)
+    # A killed process closes its connection only once its memory is freed. If that outlasts the
+    # heartbeat timeout, the host counts as cut off, and the leader waits for it before any replay.
+    machines.begin(*settings, "timeouts.heartbeat_min_s=5")
     first = machines.add("a", 2, script, "fork")
     machines.train(groups=2, steps=100)
     machines.command("hold", "--wait")
