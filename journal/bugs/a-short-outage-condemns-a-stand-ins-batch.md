@@ -8,6 +8,6 @@ Ids: 9c8-batches-3. An independent test of [the first fix for 9c8-K14](a-fault-l
 
 **Fix.** A batch must fail in processes that entered the step after some pass had worked, and that pass must have begun after the first failure. If nothing can commit, the other groups make their passes again to show that.
 
-**Test.** `test_a_batch_that_ends_its_stand_in_too_is_tried_again`. It used to crash the batch three times, which passed only if the batch's own group returned first. If the stand-in's new process returns first, its own pass works and the third crash rightly gets the batch skipped. It now crashes the batch twice.
+**Test.** `test_a_batch_that_ends_its_stand_in_too_is_tried_again`. It crashes the batch three times. If the stand-in's new process returns before the batch's own, its pass works and the third crash rightly gets the batch skipped, so the test failed now and then. Two crashes were tried, but the bug passes those. The stand-in's new process now waits for the third.
 
 **Cost.** One or two more starts of a process before such a skip, if the run cannot commit meanwhile.

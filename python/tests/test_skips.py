@@ -71,9 +71,18 @@ def test_a_cache_does_not_make_an_outage_look_like_a_bad_batch(cluster: Cluster,
 
 FATAL = """
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+host, times = os.environ["SPARELINE_NAME"], int(sys.argv[3])
+
+def failures():
+    return len(list(out.glob("*.failed")))
+
+# A pass of the stand-in's new process would prove that there is no outage, so it comes back last.
+while "in turn" in sys.argv and (out / f"1-{host}.failed").exists() and failures() < times:
+    time.sleep(0.1)
+
 for batch in run.batches(torch.utils.data.DataLoader(range(12)), epochs=1):
-    if batch == 11 and len(list(out.glob("*.failed"))) < int(sys.argv[3]):
-        (out / f"{os.getpid()}.failed").touch()
+    if batch == 11 and failures() < times:
+        (out / f"{failures()}-{host}.failed").touch()
         eval(sys.argv[2])
     train_on(batch)
 """
@@ -86,8 +95,8 @@ def test_a_last_batch_that_crashes_is_skipped_alone_and_costs_no_restore(cluster
     assert not cluster.events("restore")
 
 
-@pytest.mark.parametrize("failure", ["1 / 0", "ctypes.string_at(0)"])
-def test_a_batch_that_ends_its_stand_in_too_is_tried_again(cluster: Cluster, failure: str):
-    launch(cluster, "--groups 3 --min-groups 1", FATAL, failure, "2")
+@pytest.mark.parametrize(("failure", "times"), [("1 / 0", 2), ("ctypes.string_at(0)", 3)])
+def test_a_batch_that_ends_its_stand_in_too_is_tried_again(cluster: Cluster, failure, times):
+    launch(cluster, "--groups 3 --min-groups 1", FATAL, failure, str(times), "in turn")
     cluster.finish()
-    assert len(list(cluster.out.glob("*.failed"))) == 2 and not cluster.skipped()
+    assert len(list(cluster.out.glob("*.failed"))) == times and not cluster.skipped()
