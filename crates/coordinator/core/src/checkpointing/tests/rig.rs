@@ -37,6 +37,8 @@ pub struct Rig {
     pub checkpoint_manager: CheckpointManager,
     /// Hosts whose shard stores finish nothing.
     pub stuck: Vec<usize>,
+    /// The shards that a stuck host has been told to copy.
+    asked_in_vain: Vec<Shard>,
     /// Hosts whose shard stores send no inventory.
     pub mute: Vec<usize>,
     /// Hosts that get no command, as between two sessions.
@@ -113,6 +115,7 @@ impl Rig {
             catalog: Catalog::default(),
             checkpoint_manager: CheckpointManager::new(Now::ZERO, 0),
             stuck: Vec::new(),
+            asked_in_vain: Vec::new(),
             mute: Vec::new(),
             deaf: Vec::new(),
             flipped: Vec::new(),
@@ -234,7 +237,17 @@ impl Rig {
     }
 
     fn work(&mut self, host: usize) {
-        let jobs = self.shard_stores[host].open_jobs().filter(|_| !self.stuck.contains(&host));
+        let jobs = self.shard_stores[host].open_jobs();
+        if self.stuck.contains(&host) {
+            for (_, job) in jobs {
+                if let Job::Copy(Source { shard, .. }) = job
+                    && !self.asked_in_vain.contains(shard)
+                {
+                    self.asked_in_vain.push(*shard);
+                }
+            }
+            return;
+        }
         for (job_id, job) in jobs.map(|(job_id, job)| (job_id, job.clone())).collect::<Vec<_>>() {
             let others = |step| {
                 let steps = self.store.shards.iter().map(|it| it.id.step);
@@ -317,10 +330,11 @@ impl Rig {
     }
 
     pub fn check_copies(&self, PlacedShard { shard, holders }: &PlacedShard) {
-        // The store stands in for a stuck host in a stop, or if there is no other.
-        let has_no_taker =
-            !self.stuck.is_empty() && (self.stopping || self.stuck.len() + 1 == self.hosts.len());
-        assert!(holders.len() == self.hosts.len().min(2) || holders.len() == 1 && has_no_taker);
+        // The store stands in for a stuck host that a stop has asked, or if there is no other.
+        let has_no_taker = self.stopping && self.asked_in_vain.contains(shard)
+            || (0..self.hosts.len()).all(|it| self.stuck.contains(&it) || holders[0].index() == it);
+        let is_stored_instead = holders.len() == 1 && has_no_taker && self.spec.store.is_some();
+        assert!(holders.len() == self.hosts.len().min(2) || is_stored_instead, "{holders:?}");
         assert!(holders.iter().all(|host| self.shard_stores[host.index()].shards.contains(shard)));
         if let [a, b] = holders[..] {
             let [a, b] = [a, b].map(|host| self.hosts[host.index()]);

@@ -85,6 +85,9 @@ fn a_stop_saves_in_time_whichever_disk_of_a_small_run_hangs() {
             rig.checkpoint_manager.request_save();
             rig.wait(if is_known { 5 } else { 70 });
             assert!(rig.complete.contains(&5), "{groups} groups, {parameters} parameters, h{hung}");
+            rig.wait(5);
+            let shards = &rig.catalog.get(Step(5)).unwrap().shards;
+            assert!(shards.iter().all(|it| rig.store.shards.contains(&it.shard)), "{shards:?}");
         }
     }
 }
