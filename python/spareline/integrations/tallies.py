@@ -1,6 +1,7 @@
 """Takes back what a pass that is thrown away has counted in the script's hooks.
 
-A count is an attribute that such a hook advances with `+=`, or the state of a torchmetrics metric.
+A count is an attribute that such a hook adds to, an item of a dict or a list whose items it adds
+to, or the state of a torchmetrics metric.
 The model's own attributes are left alone, so that the run still refuses a count there.
 Whatever else a pass assigns may be set-up, or may be read by the next pass.
 """
@@ -10,8 +11,9 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from numbers import Number
 from types import CodeType
-from typing import Any
+from typing import Any, NamedTuple
 
+import numpy as np
 from torch import Tensor, nn
 
 from spareline.integrations.hooks import names_in, scripts_hooks
@@ -19,8 +21,10 @@ from spareline.torch_compat import count_all_writes
 
 # Each pass copies the counts.
 _ELEMENTS_MAX = 1 << 20
+_ITEMS_MAX = 1024
 _OF_EVERY_METRIC = ("_update_count", "_computed")
 _MISSING = object()
+_WHOLE, _BY_ITEM = "+=", "[]+"
 
 
 class Tallies:
@@ -28,16 +32,21 @@ class Tallies:
         self, owners: Sequence[Any], hooks: Iterable[str], metrics: Iterable[Any] = ()
     ) -> None:
         found = (names_in(it, more=_advanced_in) for it in scripts_hooks(owners, *hooks))
-        names = {it.removesuffix("+=") for each in found for it in each if it.endswith("+=")}
-        plain = (it for it in owners if not isinstance(it, nn.Module))
-        self._places = [(it, name) for it in plain for name in names]
+        names = {it for each in found for it in each}
+        plain = [it for it in owners if not isinstance(it, nn.Module)]
+        self._attributes, self._containers = (
+            [_Place(it, k.removesuffix(kind)) for it in plain for k in names if k.endswith(kind)]
+            for kind in (_WHOLE, _BY_ITEM)
+        )
         self._metrics = list(metrics)
-        #: Each count's owner and name, and its value before the pass.
-        self._before: list[tuple[Any, str, _Kept]] = []
+        #: Each count, and its value before the pass.
+        self._before: list[tuple[_Place, _Kept]] = []
+        #: The keys that each dict among the containers had then.
+        self._keys: list[tuple[_Place, set[Any]]] = []
         self._after: list[Any] = []
         self._is_warmup = False
         #: By the latest step of the log that was computed here, its counts before and after.
-        self._committed: dict[int, list[tuple[Any, str, Any, Any]]] = {}
+        self._committed: dict[int, list[tuple[_Place, Any, Any]]] = {}
 
     def begin_pass(self, *, is_warmup: bool) -> None:
         """The warm-up's counts stay until it is over, so that it sees if training reads them."""
@@ -46,61 +55,113 @@ class Tallies:
             return
         if was_warmup:
             self.take_back()
-        places = [it for it in self._places if _is_count(_value(*it))]
+        tables = [it for it in self._containers if _is_table(it.get())]
+        items = (it for table in tables for it in table.counts())
+        arrays = (it for it in self._containers if isinstance(it.get(), Tensor | np.ndarray))
+        each = {(id(it.owner), *it[1:]): it for it in (*self._attributes, *arrays, *items)}
+        places = [it for it in each.values() if _is_count(it.get())]
         for metric in self._metrics:
             if all(_is_count(it) or type(it) is list for it in metric.metric_state.values()):
-                places += ((metric, it) for it in (*metric.metric_state, *_OF_EVERY_METRIC))
-        self._before = [(*it, _Kept(_value(*it))) for it in places]
+                # A wrapper lists the states of its inner metric too.
+                names = vars(metric).keys() & {*metric.metric_state, *_OF_EVERY_METRIC}
+                places += (_Place(metric, it) for it in names)
+        self._before = [(it, _Kept(it.get())) for it in places]
+        self._keys = [(it, set(it.get())) for it in tables if isinstance(it.get(), dict)]
         self._after = []
 
     def end_pass(self) -> None:
-        self._after = [_value(owner, name) for owner, name, _ in self._before]
+        for table, keys in self._keys:
+            new = [it for it in table.counts() if it.key not in keys]
+            self._before += ((it, _Kept(_MISSING)) for it in new)
+            keys.update(it.key for it in new)
+        self._after = [it.get() for it, _ in self._before]
 
     def take_back(self) -> None:
         """For a pass that is thrown away. What has been replaced since its end stays."""
         if not self._is_warmup:
-            for (owner, name, earlier), left in zip(self._before, self._after, strict=False):
-                if _value(owner, name) is left:
-                    setattr(owner, name, earlier.restored())
+            for (place, earlier), left in zip(self._before, self._after, strict=False):
+                if place.get() is left:
+                    place.put(earlier.restored())
 
     def adding_to_loaded(self, catch_up: Callable[[int], bool], log_step: int) -> bool:
         """Calls it after a commit. It may load states, which lack this pass if it returns true."""
         counts = [
-            (owner, name, earlier.copy, left)
-            for (owner, name, earlier), left in zip(self._before, self._after, strict=False)
-            if not isinstance(owner, nn.Module) and _value(owner, name) is left and _is_count(left)
+            (place, earlier.copy, left)
+            for (place, earlier), left in zip(self._before, self._after, strict=False)
+            if not isinstance(place.owner, nn.Module) and place.get() is left and _is_count(left)
         ]
-        counts = [it for it in counts if it[2] is not it[3]]
-        self._committed = {log_step: [(*it[:3], _Kept(it[3]).copy) for it in counts]}
-        for owner, name, before, left in counts:
-            if isinstance(left, Number):  # A loaded one could be the very same object.
-                setattr(owner, name, before)
+        counts = [it for it in counts if it[1] is not it[2]]
+        self._committed = {log_step: [(*it[:2], _Kept(it[2]).copy) for it in counts]}
+        # A count that still has this very object afterwards has not been loaded.
+        marks = [
+            _unloaded(_or_zero(it[1])) if isinstance(it[2], Number) else it[2] for it in counts
+        ]
+        for (place, _, _), mark in zip(counts, marks, strict=True):
+            place.put(mark)
         is_new = catch_up(log_step)
-        for owner, name, before, left in counts:
-            if (now := _value(owner, name)) is (before if isinstance(left, Number) else left):
-                setattr(owner, name, left)
-            elif is_new and _is_count(now):
-                with suppress(RuntimeError):  # The pass has given it another shape.
-                    setattr(owner, name, now + (left - before))
+        for (place, before, left), mark in zip(counts, marks, strict=True):
+            if (now := place.get()) is mark:
+                place.put(left)
+            elif is_new and (now is _MISSING or _is_count(now)):
+                with suppress(RuntimeError, ValueError):  # The pass has given it another shape.
+                    place.put(_or_zero(now) + (left - _or_zero(before)))
         return is_new
 
     def count_again(self, log_step: int) -> None:
         """For a group that is given that step, and has loaded the records of the one before."""
-        for owner, name, before, left in self._committed.pop(log_step, ()):
-            if _is_count(now := _value(owner, name)) and _plain(now) == _plain(before):
-                setattr(owner, name, left)
+        for place, before, left in self._committed.pop(log_step, ()):
+            now = place.get()
+            if (now is _MISSING or _is_count(now)) and _plain(now) == _plain(before):
+                place.put(left)
+
+
+class _Unloaded(int):
+    """Equal small integers are one object, but none of these is another."""
+
+
+class _Place(NamedTuple):
+    """An attribute, or an item of whichever dict or list that attribute has."""
+
+    owner: Any
+    name: str
+    key: Any = _MISSING
+
+    def get(self) -> Any:
+        """It calls no property, and adds no default."""
+        value = vars(self.owner).get(self.name, getattr(type(self.owner), self.name, _MISSING))
+        if self.key is _MISSING:
+            return value
+        return value[self.key] if self.key in _keys(value) else _MISSING
+
+    def counts(self) -> list["_Place"]:
+        """The small counts among its items."""
+        items = (self._replace(key=it) for it in _keys(self.get()))
+        return [it for it in items if _is_count(it.get(), _ITEMS_MAX)]
+
+    def put(self, value: Any) -> None:
+        table = self._replace(key=_MISSING).get()
+        if self.key is _MISSING:
+            if value is not _MISSING:
+                setattr(self.owner, self.name, value)
+        elif isinstance(table, dict) and value is _MISSING:
+            table.pop(self.key, None)
+        elif isinstance(table, dict) or self.key in _keys(table):
+            table[self.key] = value
 
 
 class _Kept:
     def __init__(self, value: Any) -> None:
-        self._value, self._mark = value, _mark(value)
-        self.copy = value.clone() if isinstance(value, Tensor) else value
+        self._value, self._mark, self.copy = value, _mark(value), value
+        if isinstance(value, Tensor | np.ndarray):
+            self.copy = value.clone() if isinstance(value, Tensor) else value.copy()
 
     def restored(self) -> Any:
-        """A tensor stays the same object, since others may refer to it."""
+        """A tensor or an array stays the same object, since others may refer to it."""
         if type(self._value) is list:
             return self._value[: self._mark]
-        if _mark(self._value) != self._mark:
+        if isinstance(self._value, np.ndarray):
+            self._value[...] = self.copy
+        elif _mark(self._value) != self._mark:
             self._value.detach().copy_(self.copy)
         return self._value
 
@@ -112,23 +173,46 @@ def _mark(value: object) -> int:
 
 
 def _plain(count: Any) -> object:
-    return count.tolist() if isinstance(count, Tensor) else count
+    return count.tolist() if isinstance(count, Tensor | np.ndarray) else count
 
 
-def _value(owner: object, name: str) -> Any:
-    """It calls no property."""
-    return vars(owner).get(name, getattr(type(owner), name, _MISSING))
+def _unloaded(count: Any) -> Any:
+    return _Unloaded(count) if type(count) is int else count
 
 
-def _is_count(value: object) -> bool:
+def _or_zero(count: Any) -> Any:
+    return 0 if count is _MISSING else count
+
+
+def _is_table(value: object) -> bool:
+    return isinstance(value, dict | list) and len(value) <= _ITEMS_MAX
+
+
+def _keys(table: object) -> Any:
+    if isinstance(table, dict):
+        return table.keys()
+    return range(len(table) if isinstance(table, list) else 0)
+
+
+def _is_count(value: object, elements_max: int = _ELEMENTS_MAX) -> bool:
     if type(value) is Tensor:
-        return value.numel() <= _ELEMENTS_MAX and not value.requires_grad
+        return value.numel() <= elements_max and not value.requires_grad
+    if type(value) is np.ndarray:
+        return value.size <= elements_max and value.dtype.kind in "iuf" and value.flags.writeable
     return isinstance(value, Number)
 
 
 def _advanced_in(code: CodeType) -> Iterator[str]:
-    """The interpreter adds, swaps the sum with its owner, and stores it."""
-    steps = [it for it in dis.get_instructions(code) if it.opname != "EXTENDED_ARG"]
-    for first, store in zip(steps, steps[2:], strict=False):
-        if (first.opname, first.argrepr, store.opname) == ("BINARY_OP", "+=", "STORE_ATTR"):
-            yield f"{store.argval}+="
+    """The attributes whose own value, or whose item's, is in a sum that is stored there."""
+    read, operators = list[str](), set[str]()
+    for it in dis.get_instructions(code):
+        if it.opname == "LOAD_ATTR":
+            read.append(it.argval)
+        elif it.opname == "BINARY_OP" and it.argrepr in ("+", "+="):
+            operators.add(it.argrepr)
+        elif it.opname.startswith("STORE_") or it.opname == "POP_TOP":
+            if operators and it.opname == "STORE_ATTR" and it.argval in read:
+                yield it.argval + _WHOLE
+            elif operators and it.opname == "STORE_SUBSCR":
+                yield from (k + _BY_ITEM for k in read if "+=" in operators or read.count(k) > 1)
+            read, operators = [], set()
