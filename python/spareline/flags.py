@@ -91,15 +91,25 @@ def _changes(
 
 def _holders(function: object) -> tuple[list[Any], set[str]]:
     """The tables that its code can reach by the names in it, nearest first, and those names."""
-    holders: list[Any] = []
     names: set[str] = set()
-    reached, seen = [function], set[int]()
+    while True:  # An object may be reached before the methods that name its attributes.
+        known = len(names)
+        holders = _reach(function, names)
+        if len(names) == known:
+            return holders, names
+
+
+def _reach(function: object, names: set[str]) -> list[Any]:
+    """Adds to `names` those of each function that it meets."""
+    holders: list[Any] = []
+    reached, seen, namespaces = [function], set[int](), set[int]()
     for it in reached:
         if id(it) in seen or len(holders) >= _HOLDERS_MAX or _is_a_librarys(it):
             continue
         seen.add(id(it))
         if isinstance(it, FunctionType):
             names.update(it.__code__.co_names)
+            namespaces.add(id(it.__globals__))
             reached += [*(it.__closure__ or ()), *(it.__defaults__ or ())]
             reached += [it.__globals__, *map(it.__globals__.get, it.__code__.co_names)]
         elif isinstance(it, MethodType):
@@ -113,10 +123,13 @@ def _holders(function: object) -> tuple[list[Any], set[str]]:
         elif isinstance(it, dict | CellType | type):
             holders.append(it)
             reached += (v for k, v in _read(it).items() if k in names or isinstance(it, CellType))
+            if isinstance(it, dict) and id(it) not in namespaces:  # A key need not be a name.
+                reached += (v for v in _read(it).values() if isinstance(v, list | deque))
         else:
             with suppress(TypeError):  # It has no attributes.
                 reached += [vars(type(it)).get("__call__"), vars(it), type(it)]
-    return holders, names
+                namespaces.add(id(vars(it)))
+    return holders
 
 
 def _is_a_librarys(code: object) -> bool:

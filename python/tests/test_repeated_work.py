@@ -172,6 +172,33 @@ def test_a_list_that_is_assigned_anew_goes_back_for_a_repeat(stub, kind):
     assert saved.getvalue() == "[1, 2, 3][4][5, 6]"
 
 
+def test_a_list_in_a_meter_or_a_dict_goes_back_for_a_repeat(stub):
+    class Meter:
+        def __init__(self) -> None:
+            self.values: list[int] = []
+
+        def add(self, value: int) -> list[int]:
+            self.values.append(value)
+            return self.values
+
+        def reset(self) -> None:
+            self.values = []
+
+    def on_step(commit: spareline.Commit) -> None:
+        history["steps"].append(commit.step)
+        windows = meter.add(commit.step), history["steps"]
+        if commit.step % 3 == 0:
+            if run.is_main:
+                saved.write(f"{windows}")
+            meter.reset()
+            history["steps"].clear()
+
+    meter, history = Meter(), {"steps": []}
+    stub.not_main_in, saved, model = {3}, StringIO(), climber()
+    climb(model, run := run_of(model, on_step=on_step))
+    assert saved.getvalue() == "([1, 2, 3], [1, 2, 3])([4, 5, 6], [4, 5, 6])"
+
+
 def test_work_that_a_repeat_does_not_reach_is_reported(stub, monkeypatch):
     def on_step(commit: spareline.Commit) -> None:
         if commit.step not in seen and (seen.add(commit.step) or run.is_main):

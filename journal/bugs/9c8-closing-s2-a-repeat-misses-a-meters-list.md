@@ -1,0 +1,13 @@
+# A repeat of `on_step` misses a list in a meter or a dict
+
+Id: 9c8-closing-s2. The independent test of the clients and connectors found it.
+
+**How it showed.** After one kill, the window of steps 6 to 10 was logged as `[6, 7, 8, 9, 10, 10]` from a meter object, and as `[10]` from a dict.
+
+**Cause.** The search for what `on_step` can change followed only names that it had already met. It read an object before its methods, and a dict's key is no name.
+
+**Fix.** It searches again until it meets no new name, and follows every list in a dict that is no namespace.
+
+**Test.** `test_a_list_in_a_meter_or_a_dict_goes_back_for_a_repeat`.
+
+**Cost, and what stays.** The search runs a few times in each step. A list in a nested dict, or in a library's object, does not go back.
