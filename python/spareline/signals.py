@@ -133,6 +133,11 @@ class _Watched:
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
         global _is_unanswered, _put_off
+        if number == signal.SIGTERM and _listener and not _native.has_caught_sigterm():
+            # It came while this handler was being set, before the listener could go first again.
+            _listener.go_first()
+            signal.raise_signal(number)
+            return
         # A child inherits the handler, and a pool ends its workers with SIGTERM.
         if os.getpid() == _pid:
             _is_unanswered = True

@@ -41,7 +41,7 @@ def on_step(commit: spareline.Commit) -> None:
     print(commit.step)
     if kind == "late":
         signal.signal(signal.SIGTERM, HANDLERS["exit"])
-    elif kind == "native":
+    elif kind == "native" and commit.step <= 3:  # That handler has the signal until the next task.
         ctypes.CDLL(None).signal(signal.SIGTERM, ctypes.CDLL(None)._exit)
 
 

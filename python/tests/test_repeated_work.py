@@ -291,6 +291,7 @@ def test_on_step_that_raises_on_a_flag_is_completed(stub, monkeypatch, flag, has
     monkeypatch.setitem(globals(), "IS_TOLD", False)
     monkeypatch.setattr(step_hook, "has_caught_sigterm", is_to_stop)
     monkeypatch.setattr(signals, "_listener", object())
+    monkeypatch.setattr("spareline._native.has_caught_sigterm", lambda: True)
     monkeypatch.setattr(signals, "flags", Flags())
     monkeypatch.setattr(loop.Loop, "_stay_for_last_save", stay)
     with (

@@ -100,6 +100,32 @@ def test_only_an_operators_stop_of_a_run_without_an_end_runs_the_code_after_the_
     assert (cluster.out / "published").exists() == is_published
 
 
+STRUCK = """
+import os, signal
+from spareline import signals
+
+class Host:
+    def leave_on_sigterm(self, pipe, _):
+        told.append(os.read(pipe, 1))
+
+def set_and_strike(number, handler):
+    earlier = set_handler(number, handler)
+    signal.raise_signal(number)
+    return earlier
+
+told, handled = [], []
+listener = signals.SigtermListener(Host())
+set_handler, signals._set_handler = signals._set_handler, set_and_strike
+signal.signal(signal.SIGTERM, lambda *_: handled.append(True))
+listener.close()
+print(told, handled)
+"""
+
+
+def test_a_signal_that_comes_while_the_script_sets_its_handler_reaches_the_host():
+    assert subprocess.check_output([sys.executable, "-c", STRUCK], text=True) == "[b'!'] [True]\n"
+
+
 def test_a_finalizer_can_print_while_python_exits():
     script = """
 import os, sys
