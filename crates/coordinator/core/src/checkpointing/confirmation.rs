@@ -104,7 +104,7 @@ impl CheckpointManager {
         let doubt = match outcome {
             Outcome::Done => None,
             // The copy of a moved store may still be under way, so each save and stop looks again.
-            Outcome::Missing(_) if is_unseen_in_store(cluster, step) => {
+            Outcome::Missing(_) if may_be_on_its_way(cluster, step) => {
                 Some(CatalogEntry::Unanswered { step })
             }
             Outcome::Missing(_) | Outcome::Damaged(_) => Some(CatalogEntry::Incomplete { step }),
@@ -155,6 +155,8 @@ impl CheckpointManager {
     }
 }
 
-fn is_unseen_in_store(cluster: &ClusterView, step: Step) -> bool {
-    cluster.catalog.get(step).is_some_and(|it| it.unseen_in.contains(&Tier::Store))
+/// One that is unseen since an accepted loss is not: the lost entries may have deleted it.
+fn may_be_on_its_way(cluster: &ClusterView, step: Step) -> bool {
+    let has_moved = |it: &Checkpoint| it.unseen_in.contains(&Tier::Store) && !it.may_have_lost_pin;
+    cluster.catalog.get(step).is_some_and(has_moved)
 }

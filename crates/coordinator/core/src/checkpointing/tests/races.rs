@@ -454,3 +454,22 @@ fn a_pin_that_only_the_lost_commits_had_uploaded_is_found_in_the_store() {
         assert!(is_kept, "{is_listed_in_store} {has_outage}");
     }
 }
+
+#[test]
+fn a_checkpoint_that_the_lost_commits_had_deleted_holds_up_no_stop() {
+    let mut rig = Rig::new(2, 1);
+    rig.run_to(25);
+    rig.wait(5);
+    rig.store.manifests.retain(|&it| it != Step(10));
+    rig.store.shards.retain(|it| it.id.step != Step(10));
+    rig.shard_stores.iter_mut().for_each(|it| it.shards.clear());
+    let (step, log_id) = (Step(26), Default::default());
+    rig.catalog.note_divergence(Divergence { step, log_id, is_loss: true, kept: Vec::new() });
+    rig.fail_over();
+    rig.paused = true;
+    rig.wait(30);
+    assert!(rig.catalog.get(Step(10)).is_none_or(|it| !it.awaits_look() && !it.is_durable()));
+    assert!(
+        rig.ask(|checkpoint_manager, _, cluster| checkpoint_manager.has_settled_store(cluster))
+    );
+}
