@@ -69,6 +69,7 @@ pub(crate) async fn settle(
             find(run, wanted).await.map_err(|why| lacks_the_run(&before, wanted, &why))?;
             for original in place.originals.keys() {
                 if let Some(its) = store_of(original).filter(|its| *its == before)
+                    && carried((original, &its), (folder, wanted)) != Some(Carried::Inside)
                     && find(run, &its).await.is_err()
                 {
                     return Err(may_be_moved(folder, original, &its, wanted));
@@ -119,13 +120,19 @@ fn split<'a>(folder: &'a Path, store: &'a str) -> Option<(&'a Path, &'a Path)> {
     folder.ancestors().find_map(|it| Some((it, Path::new(store).strip_prefix(it).ok()?)))
 }
 
-/// Whether the store has come along from the former place only as a link to somewhere else.
-fn is_copied_link(former: (&Path, &str), (folder, store): (&Path, &str)) -> bool {
-    let (Some(old), Some(new)) = (split(former.0, former.1), split(folder, store)) else {
-        return false;
-    };
-    let leads_out = Path::new(store).canonicalize().is_ok_and(|it| !it.starts_with(new.0));
-    old.0 != new.0 && old.1 == new.1 && leads_out
+/// How a store has come along with its folder.
+#[derive(PartialEq)]
+enum Carried {
+    Inside,
+    AsLink,
+}
+
+/// `None` unless the store has the place beside the folder that the former one had.
+fn carried(former: (&Path, &str), (folder, store): (&Path, &str)) -> Option<Carried> {
+    let (old, new) = (split(former.0, former.1)?, split(folder, store)?);
+    let is_inside = Path::new(store).canonicalize().ok()?.starts_with(new.0);
+    let how = if is_inside { Carried::Inside } else { Carried::AsLink };
+    (old.0 != new.0 && old.1 == new.1).then_some(how)
 }
 
 fn inode_of(folder: &Path) -> u64 {
@@ -188,7 +195,7 @@ impl Place {
             // Without the original, nothing shows that its link has led to another store.
             if let Some(store) = store
                 && !self.is_still_there()
-                && is_copied_link((&self.folder, before), (folder, store))
+                && carried((&self.folder, before), (folder, store)) == Some(Carried::AsLink)
             {
                 return Err(shares_a_store(folder, &self.folder, store));
             }
@@ -357,6 +364,22 @@ mod tests {
         assert!(rig.start("b", "moved").await.unwrap_err().contains("is a copy of"));
         assert_eq!(rig.start("a", "moved").await, Ok(1));
         assert_eq!(rig.start("b", "t").await, Ok(1));
+    }
+
+    #[tokio::test]
+    async fn a_copy_with_its_store_inside_needs_nothing_of_its_original() {
+        let rig = Rig::new().await;
+        for folder in ["run/c0".into(), format!("run/store/{RUN}"), "copy".into()] {
+            fs::create_dir_all(rig.path(&folder)).unwrap();
+        }
+        rig.start("run/c0", "run/store").await.unwrap();
+        rig.copy("run/c0", "copy/c0");
+        fs::rename(rig.path("run/store"), rig.path("moved")).unwrap();
+        std::os::unix::fs::symlink(rig.path("moved"), rig.path("copy/store")).unwrap();
+        assert!(rig.start("copy/c0", "copy/store").await.unwrap_err().contains("is a copy of"));
+        fs::remove_file(rig.path("copy/store")).unwrap();
+        fs::create_dir_all(rig.path(&format!("copy/store/{RUN}"))).unwrap();
+        rig.start("copy/c0", "copy/store").await.unwrap();
     }
 
     #[tokio::test]
