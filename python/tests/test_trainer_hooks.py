@@ -293,6 +293,35 @@ def test_a_count_among_an_exportable_states_arguments_is_saved(train):
     assert (callbacks[-1].seen, callbacks[-1].setting) == (12, 1)
 
 
+@pytest.mark.parametrize("train", ["huggingface"], indirect=True)
+def test_an_argument_that_only_the_start_assigns_is_a_setting_of_its_job(train):
+    class Exporting(transformers.TrainerCallback, transformers.trainer_callback.ExportableState):
+        def __init__(self):
+            self.job = self.helped = self.logging_steps = len(callbacks) + 1
+            self.total = 0
+            callbacks.append(self)
+
+        def on_train_begin(self, args, state, *_, **__):
+            self.job *= 10
+            self.total = 0
+            self.prepare()
+
+        def prepare(self):
+            self.helped *= 10
+
+        def on_step_end(self, args, state, *_, **__):
+            state.logging_steps = self.logging_steps
+            self.total = self.total + 1
+
+        def state(self):
+            return {"args": dict(vars(self)), "attributes": {}}
+
+    callbacks: list[Exporting] = []
+    train(Exporting, 4)
+    last = callbacks[-1]
+    assert (last.job, last.helped, last.logging_steps, last.total) == (20, 20, 2, 12)
+
+
 def test_a_group_that_is_given_a_step_writes_what_rank_zero_would_have(stub, train):
     class Writing(Hooks):
         def __init__(self):

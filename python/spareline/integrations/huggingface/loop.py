@@ -12,8 +12,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from copy import deepcopy
-from functools import cache, partial
-from inspect import isfunction
+from functools import partial
 from operator import attrgetter
 from pathlib import Path
 from typing import Any
@@ -34,7 +33,6 @@ from spareline.integrations.hooks import (
     HookChecks,
     check_marked_hooks,
     deferring,
-    names_in,
     overrides,
     replaced,
     runs_at_commit,
@@ -42,6 +40,7 @@ from spareline.integrations.hooks import (
 )
 from spareline.integrations.huggingface.arguments import check_prepared
 from spareline.integrations.huggingface.evaluation import SharedLoss
+from spareline.integrations.huggingface.exported import Exported
 from spareline.integrations.inputs import Inputs
 from spareline.integrations.kept_files import keeping_files
 from spareline.integrations.records import Records
@@ -625,36 +624,6 @@ class Loop:
         return os.path.join(self._trainer._get_output_dir(None), f"{PREFIX_CHECKPOINT_DIR}-{step}")
 
 
-class _Exported:
-    """Gives an `ExportableState` the methods that PyTorch's objects have."""
-
-    def __init__(self, callback: ExportableState) -> None:
-        self._callback = callback
-
-    def state_dict(self) -> Any:
-        callback, state = self._callback, self._callback.state()
-        if _has_commit_hook(callback):  # Stored runs have digests of just these.
-            return state["attributes"]
-        # An argument that a hook assigns is state too. Any other is a setting of this job.
-        kind: type = type(callback)
-        assigned, values = _names_in_hooks(kind), vars(callback)
-        names = (it for it in state.get("args", ()) if f"{it}=" in assigned and it in values)
-        plain = (it for it in names if isinstance(values[it], int | float | str | None))
-        return {it: values[it] for it in plain} | dict(state["attributes"])
-
-    def load_state_dict(self, attributes: Mapping[str, Any]) -> None:
-        for name, value in attributes.items():
-            setattr(self._callback, name, value)
-
-
-@cache
-def _names_in_hooks(kind: type) -> set[str]:
-    """Of the script's own methods, other than the constructor."""
-    names = (it for it in dir(kind) if it != "__init__" and isfunction(getattr(kind, it, None)))
-    methods = scripts_hooks([kind], *names)
-    return set().union(*(names_in(it) for it in methods))
-
-
 def _saved_states(callbacks: list[Any]) -> dict[str, Any]:
     states: dict[str, Any] = {}
     for index, callback in enumerate(callbacks):
@@ -662,7 +631,7 @@ def _saved_states(callbacks: list[Any]) -> dict[str, Any]:
         if hasattr(callback, "state_dict"):
             states[name] = callback
         elif isinstance(callback, ExportableState):
-            states[name] = _Exported(callback)
+            states[name] = Exported(callback, only_attributes=_has_commit_hook(callback))
     return states
 
 
