@@ -136,6 +136,8 @@ pub struct HostView {
     pub leaving: bool,
     /// Whether its last word to this leader was that it has had a SIGTERM.
     pub signalled: bool,
+    /// Whether it runs the script's own code between two steps, such as an evaluation.
+    pub in_user_code: bool,
     /// The time since the leader last heard from it, or since the leader was elected.
     pub absent_for: Duration,
     /// Whether it is a participant, or has the state at [`ClusterView::position`].

@@ -88,6 +88,8 @@ pub struct CheckpointManager {
     /// if a restore has put the run behind an earlier request.
     wanted: BTreeSet<Step>,
     saves_overtaken: u32,
+    /// The latest step whose shards have not matched the logged digests.
+    mismatched: Option<Step>,
     deadline: Deadline,
     /// Since when saves have wanted a second copy in vain, and no host has made any.
     lacks_copies_since: Option<Now>,
@@ -170,6 +172,7 @@ impl CheckpointManager {
             save_requested: false,
             wanted: BTreeSet::new(),
             saves_overtaken: 0,
+            mismatched: None,
             deadline: <_>::default(),
             lacks_copies_since: None,
             retry_at: now,

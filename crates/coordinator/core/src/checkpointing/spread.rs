@@ -92,7 +92,7 @@ impl RoundRobin {
     /// The host that has waited longest among those far enough from one of `holders`, if any.
     ///
     /// A spare comes after the assigned hosts, since it may yet take the rank of the other copy.
-    /// Quarantined hosts come after those, and hosts that are leaving come last.
+    /// Quarantined hosts come after those, then hosts that are leaving, and last those whose disk hangs.
     pub fn next(
         &mut self,
         now: Now,
@@ -115,6 +115,7 @@ impl RoundRobin {
         let mut passed = Vec::new();
         while let Some(host) = self.queue.pop_front() {
             let drawbacks = (
+                inventories.seems_hung(now, host),
                 cluster.is_leaving(host),
                 inventories.is_quarantined(now, host),
                 !is_assigned(host),
@@ -123,7 +124,7 @@ impl RoundRobin {
                 best = Some((drawbacks, host));
             }
             passed.push(host);
-            if best.is_some_and(|(least, _)| least == (false, false, false)) {
+            if best.is_some_and(|(least, _)| least == (false, false, false, false)) {
                 break;
             }
         }

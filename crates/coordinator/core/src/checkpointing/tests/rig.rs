@@ -93,6 +93,7 @@ impl Rig {
             alive: true,
             leaving: false,
             signalled: false,
+            in_user_code: false,
             absent_for: Duration::ZERO,
             current: true,
             replaces: None,

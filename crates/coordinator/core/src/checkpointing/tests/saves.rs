@@ -93,6 +93,39 @@ fn a_stop_saves_in_time_whichever_disk_of_a_small_run_hangs() {
 }
 
 #[test]
+fn a_stop_avoids_a_hung_disk_although_every_host_is_leaving() {
+    for (hung, is_hung_one_leaving) in (0..3).flat_map(|it| [(it, true), (it, false)]) {
+        let mut rig = Rig::new(3, 1);
+        rig.parameters = 1 << 30;
+        rig.run_to(5);
+        rig.stuck.push(hung);
+        rig.checkpoint_manager.on_hung_disk(rig.now, HostId(hung as u32));
+        rig.hosts.iter_mut().for_each(|it| it.leaving = true);
+        rig.hosts[hung].leaving = is_hung_one_leaving;
+        (rig.paused, rig.stopping) = (true, true);
+        rig.checkpoint_manager.request_save();
+        rig.wait(2);
+        assert_eq!(rig.complete, [5], "h{hung} {is_hung_one_leaving}");
+    }
+}
+
+#[test]
+fn a_stop_saves_without_a_group_that_evaluates_other_weights() {
+    for main in 0..2 {
+        let mut rig = Rig::new(2, 1);
+        rig.parameters = 1 << 30;
+        rig.run_to(5);
+        rig.flipped.push(main);
+        rig.hosts[main].in_user_code = true;
+        rig.hosts.iter_mut().for_each(|it| it.leaving = true);
+        (rig.paused, rig.stopping) = (true, true);
+        rig.checkpoint_manager.request_save();
+        rig.wait(5);
+        assert_eq!(rig.durable, [5], "h{main}");
+    }
+}
+
+#[test]
 fn the_only_other_disk_hangs_and_no_save_takes_longer_than_the_last() {
     let mut rig = Rig::new(2, 1);
     rig.run_to(5);

@@ -2,7 +2,7 @@
 
 use std::{cell::OnceCell, collections::BTreeSet};
 
-use spareline_protocol::{HostId, Slot};
+use spareline_protocol::{HostId, HostPhase, Slot};
 
 use crate::{
     checkpointing::{HostView, Hosts},
@@ -45,6 +45,7 @@ impl Hosts for HostLookup<'_> {
             absent_for: view.silent_for(host),
             current: is_working || slot.is_some() && view.is_current(host),
             signalled: view.session(host).report.leaving,
+            in_user_code: view.session(host).report.activity.phase == HostPhase::UserCode,
             unsaved: view.session(host).report.unsaved,
             needs_state: record.role.target_slot().is_some() && !is_working && !view.has_copy(host),
         }
