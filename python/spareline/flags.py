@@ -18,6 +18,7 @@ from spareline.script import is_scripts_own
 
 _HOLDERS_MAX = 256
 _ITEMS_MAX = 10_000
+_UNNAMED_ITEMS_MAX = 100_000
 _MISSING = object()
 _COLLECTIONS = (list, deque, set)
 
@@ -102,6 +103,7 @@ def _holders(function: object) -> tuple[list[Any], set[str]]:
 def _reach(function: object, names: set[str]) -> list[Any]:
     """Adds to `names` those of each function that it meets."""
     holders: list[Any] = []
+    unnamed: list[Any] = []
     reached, seen, namespaces = [function], set[int](), set[int]()
     for it in reached:
         if id(it) in seen or len(holders) >= _HOLDERS_MAX or _is_a_librarys(it):
@@ -124,11 +126,17 @@ def _reach(function: object, names: set[str]) -> list[Any]:
             holders.append(it)
             reached += (v for k, v in _read(it).items() if k in names or isinstance(it, CellType))
             if isinstance(it, dict) and id(it) not in namespaces:  # A key need not be a name.
-                reached += (v for v in _read(it).values() if isinstance(v, list | deque))
+                unnamed += (v for v in _read(it).values() if isinstance(v, list | deque))
         else:
             with suppress(TypeError):  # It has no attributes.
                 reached += [vars(type(it)).get("__call__"), vars(it), type(it)]
                 namespaces.add(id(vars(it)))
+    # A dict may hold a data set, so its lists get only the room that is left, the shortest first.
+    items = 0
+    for it in sorted(unnamed, key=len)[: _HOLDERS_MAX - len(holders)]:
+        if id(it) not in seen and len(it) <= _ITEMS_MAX and items < _UNNAMED_ITEMS_MAX:
+            holders.append(it)
+            items += len(it)
     return holders
 
 

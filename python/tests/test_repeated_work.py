@@ -199,6 +199,24 @@ def test_a_list_in_a_meter_or_a_dict_goes_back_for_a_repeat(stub):
     assert saved.getvalue() == "([1, 2, 3], [1, 2, 3])([4, 5, 6], [4, 5, 6])"
 
 
+def test_the_lists_of_a_data_set_do_not_keep_a_timer_from_going_back(stub):
+    class Timer:
+        def __init__(self) -> None:
+            self.last = 0
+
+    prompts, timer = {f"prompt {it}": [it] for it in range(300)}, Timer()
+
+    def on_step(commit: spareline.Commit) -> None:
+        if commit.step - timer.last >= 3:
+            timer.last = commit.step
+            if run.is_main:
+                saved.write(f"{commit.step}:{len(prompts)} ")
+
+    stub.not_main_in, saved, model = {3}, StringIO(), climber()
+    climb(model, run := run_of(model, on_step=on_step))
+    assert saved.getvalue() == "3:300 6:300 "
+
+
 def test_work_that_a_repeat_does_not_reach_is_reported(stub, monkeypatch):
     def on_step(commit: spareline.Commit) -> None:
         if commit.step not in seen and (seen.add(commit.step) or run.is_main):
