@@ -77,6 +77,50 @@ def test_counts_that_nothing_loads_keep_a_replayed_pass():
     assert meter.counts() == {1} and type(meter.count) is int
 
 
+def test_a_new_key_goes_only_if_the_next_pass_makes_it_again():
+    class Means:
+        def __init__(self) -> None:
+            self.values, self.lengths, self.sums, self.counts = {}, {}, {}, {}
+
+        def hook(self) -> None:
+            if "a" not in self.values:
+                self.values["a"], self.lengths["a"] = [], 0
+            self.values["a"].append(1)
+            self.lengths["a"] += 1
+            if "b" not in self.sums:
+                self.sums["b"], self.counts["b"] = 0, 0
+            self.sums["b"] += 1
+            self.counts["b"] += 1
+
+    tallies = Tallies([means := Means()], ["hook"])
+    make_pass(tallies, means.hook, is_warmup=True)
+    tallies.begin_pass(is_warmup=False)
+    assert means.sums == means.counts == {}
+    means.hook()
+    assert len(means.values["a"]) == means.lengths["a"]
+
+
+def test_a_maximum_or_a_mean_is_not_added_to_the_loaded_one():
+    class Lengths:
+        def __init__(self) -> None:
+            self.stats, self.mean, self.count = {"tokens": 0, "longest": 0}, 0.0, 0
+
+        def hook(self) -> None:
+            self.stats["tokens"] += 8
+            self.stats["longest"] = max(self.stats["longest"], 8)
+            self.mean = (self.mean * self.count + 8) / (self.count + 1)
+            self.count += 1
+
+    def load(_: int) -> bool:
+        lengths.stats, lengths.mean, lengths.count = {"tokens": 24, "longest": 8}, 8.0, 3
+        return True
+
+    tallies = Tallies([lengths := Lengths()], ["hook"])
+    make_pass(tallies, lengths.hook)
+    tallies.adding_to_loaded(load, 4)
+    assert lengths.stats == {"tokens": 32, "longest": 8} and (lengths.mean, lengths.count) == (8, 4)
+
+
 def test_a_metric_inside_a_wrapper_goes_back():
     wrapper = ClasswiseWrapper(MulticlassAccuracy(2, average=None))
     tallies, labels = Tallies([], [], wrapper.modules()), torch.tensor([0, 1])

@@ -23,8 +23,10 @@ from spareline.torch_compat import count_all_writes
 _ELEMENTS_MAX = 1 << 20
 _ITEMS_MAX = 1024
 _OF_EVERY_METRIC = ("_update_count", "_computed")
+_LOOKUPS, _CONSTANTS = ("LOAD_ATTR", "LOAD_METHOD"), ("LOAD_CONST", "LOAD_SMALL_INT")
 _MISSING = object()
-_WHOLE, _BY_ITEM = "+=", "[]+"
+# What a hook does with an attribute. An item's key comes last, if it is a constant.
+_WHOLE, _BY_ITEM, _ASSIGNED, _TESTED, _DEFAULTED = "+=", "[]+", "[]=", " in", " or"
 
 
 class Tallies:
@@ -38,6 +40,7 @@ class Tallies:
             [_Place(it, k.removesuffix(kind)) for it in plain for k in names if k.endswith(kind)]
             for kind in (_WHOLE, _BY_ITEM)
         )
+        self._names = names
         self._metrics = list(metrics)
         #: Each count, and its value before the pass.
         self._before: list[tuple[_Place, _Kept]] = []
@@ -56,7 +59,7 @@ class Tallies:
         if was_warmup:
             self.take_back()
         tables = [it for it in self._containers if _is_table(it.get())]
-        items = (it for table in tables for it in table.counts())
+        items = (it for table in tables for it in self._counts_in(table))
         arrays = (it for it in self._containers if isinstance(it.get(), Tensor | np.ndarray))
         each = {(id(it.owner), *it[1:]): it for it in (*self._attributes, *arrays, *items)}
         places = [it for it in each.values() if _is_count(it.get())]
@@ -70,11 +73,25 @@ class Tallies:
         self._after = []
 
     def end_pass(self) -> None:
-        for table, keys in self._keys:
-            new = [it for it in table.counts() if it.key not in keys]
-            self._before += ((it, _Kept(_MISSING)) for it in new)
-            keys.update(it.key for it in new)
+        """A new key goes only if the next pass would make it again. Otherwise it is set-up."""
+        items = ((it, keys) for table, keys in self._keys for it in self._counts_in(table))
+        new = [(it, keys) for it, keys in items if it.key not in keys]
+        tested = {(id(it.owner), it.key) for it, _ in new if it.name + _TESTED in self._names}
+        for it, keys in new:
+            has_default = hasattr(it._replace(key=_MISSING).get(), "__missing__")
+            has_default |= it.name + _DEFAULTED in self._names
+            if has_default or (id(it.owner), it.key) in tested:
+                self._before.append((it, _Kept(_MISSING)))
+                keys.add(it.key)
         self._after = [it.get() for it, _ in self._before]
+
+    def _counts_in(self, table: "_Place") -> list["_Place"]:
+        """A maximum or a time may be kept beside the sums."""
+
+        def has(kind: str, item: _Place) -> bool:
+            return type(item.key) in (str, int) and f"{item.name}{kind}{item.key!r}" in self._names
+
+        return [it for it in table.counts() if not has(_ASSIGNED, it) or has(_BY_ITEM, it)]
 
     def take_back(self) -> None:
         """For a pass that is thrown away. What has been replaced since its end stays."""
@@ -203,16 +220,30 @@ def _is_count(value: object, elements_max: int = _ELEMENTS_MAX) -> bool:
 
 
 def _advanced_in(code: CodeType) -> Iterator[str]:
-    """The attributes whose own value, or whose item's, is in a sum that is stored there."""
-    read, operators = list[str](), set[str]()
-    for it in dis.get_instructions(code):
+    """The attributes that get the sum of their own value and another, or whose items do."""
+    steps = [it for it in dis.get_instructions(code) if it.opname != "EXTENDED_ARG"]
+    read, summed = list[str](), set[str]()
+    for n, it in enumerate(steps[2:-1], 2):
+        first, following = steps[n - 2], steps[n + 1]
+        # The interpreter adds, and then loads the sum's owner or swaps the two.
+        is_after_sum = first.opname == "BINARY_OP" and first.argrepr in ("+", "+=")
         if it.opname == "LOAD_ATTR":
+            if is_after_sum and it.argval in read:
+                summed.add(it.argval)
             read.append(it.argval)
-        elif it.opname == "BINARY_OP" and it.argrepr in ("+", "+="):
-            operators.add(it.argrepr)
+            if following.opname == "CONTAINS_OP":
+                yield it.argval + _TESTED
+            elif following.opname in _LOOKUPS and following.argval in ("get", "setdefault"):
+                yield it.argval + _DEFAULTED
+            elif following.opname in _CONSTANTS and steps[n + 2].opname in ("COPY", "STORE_SUBSCR"):
+                is_sum = it.argval in summed or steps[n + 2].opname == "COPY"
+                if is_sum or first.opname not in _CONSTANTS:
+                    yield f"{it.argval}{_BY_ITEM if is_sum else _ASSIGNED}{following.argval!r}"
+        elif it.opname == "BINARY_OP" and it.argrepr == "+=":
+            summed.update(read)
         elif it.opname.startswith("STORE_") or it.opname == "POP_TOP":
-            if operators and it.opname == "STORE_ATTR" and it.argval in read:
+            if it.opname == "STORE_ATTR" and is_after_sum and it.argval in read:
                 yield it.argval + _WHOLE
-            elif operators and it.opname == "STORE_SUBSCR":
-                yield from (k + _BY_ITEM for k in read if "+=" in operators or read.count(k) > 1)
-            read, operators = [], set()
+            elif it.opname == "STORE_SUBSCR":
+                yield from (k + _BY_ITEM for k in summed)
+            read, summed = [], set()
