@@ -10,6 +10,7 @@ from datasets.distributed import split_dataset_by_node
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, random_split
 
 import lightning_script as script
+import spareline
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.lightning import SparelineStrategy
 from test_trainer_records import stub  # noqa: F401
@@ -62,6 +63,20 @@ def test_a_hook_reads_one_ranks_share_of_the_training_data(monkeypatch, dataset)
     samples = torch.cat(list(TrainingData(DataLoader(dataset, 4), accumulation=1, ranks=1)))
     assert len(samples) == len(samples.unique()) == 12 and samples.max() >= 16
     assert not getattr(dataset, "reads", 0)
+
+
+@pytest.mark.parametrize("operation", ["sum", torch.distributed.ReduceOp.SUM])
+def test_a_start_hooks_sum_over_one_groups_samples_is_refused(monkeypatch, tmp_path, operation):
+    class Summing(script.Classifier):
+        def on_train_start(self):
+            own = torch.tensor(sum(len(it[0]) for it in self.trainer.train_dataloader))
+            assert self.trainer.strategy.reduce(own, reduce_op="mean") == own
+            self.trainer.strategy.reduce(own, reduce_op=operation)
+
+    monkeypatch.setenv("SPARELINE_GROUPS", "2")
+    trainer = script.build(SparelineStrategy(), tmp_path, max_steps=2)
+    with pytest.raises(spareline.BadInputError, match="covers one group"):
+        script.fit(trainer, Summing(), DataLoader(script.points(), script.BATCH_SIZE))
 
 
 def test_lightning_itself_reads_no_training_batch(monkeypatch, tmp_path):

@@ -57,6 +57,8 @@ class TrainingData:
         self.batch_sampler, self.accumulation = loader.batch_sampler, accumulation
         #: Surrounds each load for a hook, whose changes to the dataset are not the hook's.
         self.loading: Callable[[], AbstractContextManager[None]] = nullcontext
+        #: Whether a hook has read to the end of a share, and one group's shares are not all.
+        self.has_given_part, self._ranks = False, ranks
         self.loader = _with_plain_sampler(loader, shuffle=shuffle)
         self._size = data_parallel_size((0, ranks))
         self._round_share: Callable[[float], float] = float
@@ -81,6 +83,7 @@ class TrainingData:
             with self.loading():
                 batch = next(batches, _END)
             if batch is _END:
+                self.has_given_part = self._size > self._ranks
                 return
             yield batch
 

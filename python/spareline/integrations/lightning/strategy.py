@@ -158,6 +158,16 @@ class _Strategy(Strategy):
             )
         return super().broadcast(obj, src)  # type: ignore[safe-super]
 
+    def reduce(self, tensor: Any, *args: Any, **kwargs: Any) -> Any:
+        operation = kwargs.get("reduce_op", args[1] if len(args) > 1 else None)
+        is_sum = str(getattr(operation, "name", operation)).lower() == "sum"
+        if is_sum and self._loop is None and self._data is not None and self._data.has_given_part:
+            raise refusal(
+                "a start hook sums over the training loader and the ranks, which covers one group",
+                "go through the whole of `trainer.train_dataloader.dataset`, and reduce nothing",
+            )
+        return super().reduce(tensor, *args, **kwargs)  # type: ignore[safe-super]
+
     def _is_for_all_groups(self) -> bool:
         """Whether the script itself has called that collective, and before training."""
         caller = sys._getframe(2).f_globals.get("__name__", "")
