@@ -4,6 +4,9 @@ use std::{
     fs,
     io::Write,
     net::{SocketAddr, TcpListener, TcpStream},
+    process::Stdio,
+    thread::sleep,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -368,4 +371,17 @@ fn a_command_never_reaches_another_run_at_one_of_its_addresses() {
     assert!(!refused.status.success());
     assert!(String::from_utf8_lossy(&refused.stderr).contains("another run is there"));
     assert!(!cluster.try_run("status").status.success());
+}
+
+#[test]
+fn a_command_keeps_its_cause_if_its_last_try_gets_no_answer_in_time() {
+    let cluster = &mut Cluster::new();
+    let other = another_run_at_c2(cluster);
+    other.until("the other run has a leader", |status| status.current);
+    let command = cluster.command("hold").stderr(Stdio::piped()).spawn().unwrap();
+    // It tries for five seconds.
+    sleep(Duration::from_secs(4));
+    other.signal("c2", Signal::STOP);
+    let error = String::from_utf8(command.wait_with_output().unwrap().stderr).unwrap();
+    assert!(error.contains("another run is there"), "{error}");
 }

@@ -372,7 +372,7 @@ impl Client {
         &self,
         mut request: impl FnMut(&Status) -> (Addressee, AdminRequest),
     ) -> Result<Reply, Error> {
-        let deadline = Instant::now() + self.timeout;
+        let (deadline, mut earlier) = (Instant::now() + self.timeout, None);
         loop {
             let why = match self.best_status(Detail::Summary, deadline).await {
                 Ok((leader, status)) if status.current => {
@@ -389,10 +389,13 @@ impl Client {
                 Err(Error::Unavailable(why)) => why,
                 Err(refused) => return Err(refused),
             };
+            // A try that the deadline has cut short lacks answers that may only have been slow.
+            let why = earlier.filter(|_| Instant::now() >= deadline).unwrap_or(why);
             sleep(RETRY).await;
             if Instant::now() + RETRY >= deadline {
                 return Err(Error::Unavailable(why));
             }
+            earlier = Some(why);
         }
     }
 
