@@ -6,8 +6,6 @@ Id: 9c8-closing-t4. The independent test of the operator's tools found it. [An e
 
 **Cause.** It waited for every worker.
 
-**Fix.** It ends once the main group, and each other worker that has left its loop, has exited cleanly.
+**Still open.** `closing_t4` shows it. The step is saved, and a second Ctrl-C ends the job.
 
-**Test.** `test_ctrl_c_waits_for_no_other_group_after_an_endless_loop`.
-
-**Cost, and what stays.** Nothing.
+**What failed.** The job ended once the main group had exited cleanly. The independent test of that fix (9c8-closing-w2) saw it kill a healthy group that was still evaluating, and exit 130 although another had raised. That is worse, so it was undone. A fix must kill only workers that are neither evaluating nor at work, and still ask for the verdict.

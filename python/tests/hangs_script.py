@@ -98,8 +98,6 @@ def evaluate(step: int) -> None:
 def train_step(inputs: torch.Tensor) -> None:
     if run.current_step == 8 and trouble == "pass" and once(f"hung-{run.group}"):
         hang_until_released()
-    if run.current_step == 8 and trouble == "bystander" and not run.is_main_group and once():
-        hang_until_released()
     if (run.current_step, run.group) == (8, 0) and trouble == "raises" and once():
         os.kill(os.getpid(), 9)
     model(inputs).sum().backward()

@@ -127,14 +127,6 @@ def test_ctrl_c_in_an_evaluation_leads_to_the_code_after_an_endless_loop(cluster
     assert float((cluster.out / "weight").read_text()) == -8
 
 
-def test_ctrl_c_waits_for_no_other_group_after_an_endless_loop(cluster: Cluster):
-    launch(cluster, "--groups 2 --min-groups 2 --spares 0", "bystander", 0)
-    cluster.until("it hung", (cluster.out / "struck").exists)
-    cluster.launcher.send_signal(SIGINT)
-    cluster.finish(130)
-    assert float((cluster.out / "weight").read_text()) == -7
-
-
 def test_ctrl_c_does_not_hide_that_the_code_after_the_loop_has_failed(cluster: Cluster):
     launch(cluster, "--groups 2 --spares 0", "after the loop", 0)
     cluster.train(groups=2)

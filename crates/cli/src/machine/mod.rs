@@ -89,14 +89,6 @@ impl Machine {
         self.nodes.iter().filter(|node| node.is_host())
     }
 
-    /// Whether the main group, and every other that has left its loop, has got through the code after it.
-    pub fn has_finished_epilogue(&self, status: &Status) -> bool {
-        let finished = Vec::from_iter(self.hosts().filter(|it| it.life.finished_in.is_some()));
-        let of_main = finished.iter().filter(|it| it.life.finished_in == status.end.main_group);
-        of_main.count() == status.hosts_per_group as usize
-            && finished.iter().all(|it| it.epilogue_outcome() == Some(Ok(())))
-    }
-
     pub fn has_run_stopped(&self) -> bool {
         self.ending.is_met()
     }

@@ -341,7 +341,6 @@ impl<'a> Supervisor<'a> {
                     Stop::BeforeEpilogue
                 })
             }
-            (Stop::BeforeEpilogue, _) if self.machine.has_finished_epilogue(&self.status) => None,
             _ => Some(stop),
         })
     }
