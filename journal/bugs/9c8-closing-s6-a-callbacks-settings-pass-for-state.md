@@ -11,3 +11,5 @@ Id: 9c8-closing-s6 and 9c8-closing-s7. The independent test of the clients and c
 **Test.** `test_an_argument_that_only_the_start_assigns_is_a_setting_of_its_job`.
 
 **Cost, and what stays.** Nothing.
+
+**What its independent test found** (9c8-closing-w3). A count was no longer saved if `on_train_begin` called its hook too, or if a nested function assigned it. Both count again.

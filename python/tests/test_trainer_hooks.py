@@ -305,13 +305,18 @@ def test_an_argument_that_only_the_start_assigns_is_a_setting_of_its_job(train):
             self.job *= 10
             self.total = 0
             self.prepare()
+            self.on_step_end(args, state)
 
         def prepare(self):
             self.helped *= 10
 
         def on_step_end(self, args, state, *_, **__):
             state.logging_steps = self.logging_steps
-            self.total = self.total + 1
+
+            def count():
+                self.total = self.total + 1
+
+            count()
 
         def state(self):
             return {"args": dict(vars(self)), "attributes": {}}
@@ -319,7 +324,7 @@ def test_an_argument_that_only_the_start_assigns_is_a_setting_of_its_job(train):
     callbacks: list[Exporting] = []
     train(Exporting, 4)
     last = callbacks[-1]
-    assert (last.job, last.helped, last.logging_steps, last.total) == (20, 20, 2, 12)
+    assert (last.job, last.helped, last.logging_steps, last.total) == (20, 20, 2, 1 + 12)
 
 
 def test_a_group_that_is_given_a_step_writes_what_rank_zero_would_have(stub, train):

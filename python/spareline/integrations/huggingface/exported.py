@@ -46,17 +46,22 @@ def _assigned_in_training(callback: object) -> set[str]:
         hooks = scripts_hooks([callback], *methods)
         return set().union(*(names_in(it, more=_own_stores) for it in hooks))
 
-    kind, at_start = type(callback), names(*_AT_THE_START).union(_AT_THE_START)
+    helpers = (it for it in names(*_AT_THE_START) if not it.startswith("on_"))
+    kind, at_start = type(callback), {*helpers, *_AT_THE_START}
     methods = (it for it in dir(kind) if isfunction(getattr(kind, it, None)))
     found = names(*(it for it in methods if it not in at_start))
     return {it.removeprefix(_OWN) for it in found if it.startswith(_OWN)}
 
 
-def _own_stores(code: CodeType) -> Iterator[str]:
+def _own_stores(code: CodeType, own: tuple[str, ...] = ()) -> Iterator[str]:
     """A store follows the load of its object, except after an operator such as `+=`."""
+    own = own or code.co_varnames[:1]
+    for inner in code.co_consts:
+        if isinstance(inner, CodeType):
+            yield from _own_stores(inner, own)
     steps = (it for it in dis.get_instructions(code) if it.opname != "EXTENDED_ARG")
     for before, it in pairwise(steps):
         if it.opname == "STORE_ATTR":
             owner = before.argval[-1] if isinstance(before.argval, tuple) else before.argval
-            if before.opname == "SWAP" or owner in code.co_varnames[:1]:
+            if before.opname == "SWAP" or owner in own:
                 yield _OWN + it.argval
