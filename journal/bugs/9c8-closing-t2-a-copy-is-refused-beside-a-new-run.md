@@ -11,3 +11,5 @@ Id: 9c8-closing-t2. The independent test of the operator's tools found it. [An e
 **Test.** `a_copy_with_its_store_inside_needs_nothing_of_its_original`.
 
 **Cost, and what stays.** Whoever moves the original's store to that very place gives it to the copy.
+
+**What its independent test found** (9c8-closing-w1). At first any folder around both counted. A backup then got a moved store that lay beside it as it had beside the original, and deleted the original's pin. That folder must now have `run.toml`.

@@ -69,7 +69,7 @@ pub(crate) async fn settle(
             find(run, wanted).await.map_err(|why| lacks_the_run(&before, wanted, &why))?;
             for original in place.originals.keys() {
                 if let Some(its) = store_of(original).filter(|its| *its == before)
-                    && carried((original, &its), (folder, wanted)) != Some(Carried::Inside)
+                    && !has_own_store((original, &its), (folder, wanted))
                     && find(run, &its).await.is_err()
                 {
                     return Err(may_be_moved(folder, original, &its, wanted));
@@ -133,6 +133,12 @@ fn carried(former: (&Path, &str), (folder, store): (&Path, &str)) -> Option<Carr
     let is_inside = Path::new(store).canonicalize().ok()?.starts_with(new.0);
     let how = if is_inside { Carried::Inside } else { Carried::AsLink };
     (old.0 != new.0 && old.1 == new.1).then_some(how)
+}
+
+/// Whether the store is inside the copy of a run's folder, and not merely beside it.
+fn has_own_store(former: (&Path, &str), (folder, store): (&Path, &str)) -> bool {
+    carried(former, (folder, store)) == Some(Carried::Inside)
+        && split(folder, store).is_some_and(|(around, _)| around.join("run.toml").is_file())
 }
 
 fn inode_of(folder: &Path) -> u64 {
@@ -374,11 +380,15 @@ mod tests {
         }
         rig.start("run/c0", "run/store").await.unwrap();
         rig.copy("run/c0", "copy/c0");
+        fs::write(rig.path("copy/run.toml"), "").unwrap();
         fs::rename(rig.path("run/store"), rig.path("moved")).unwrap();
         std::os::unix::fs::symlink(rig.path("moved"), rig.path("copy/store")).unwrap();
         assert!(rig.start("copy/c0", "copy/store").await.unwrap_err().contains("is a copy of"));
         fs::remove_file(rig.path("copy/store")).unwrap();
         fs::create_dir_all(rig.path(&format!("copy/store/{RUN}"))).unwrap();
+        fs::rename(rig.path("copy/run.toml"), rig.path("copy/c0/run.toml")).unwrap();
+        assert!(rig.start("copy/c0", "copy/store").await.is_err(), "it is only beside the run");
+        fs::write(rig.path("copy/run.toml"), "").unwrap();
         rig.start("copy/c0", "copy/store").await.unwrap();
     }
 
