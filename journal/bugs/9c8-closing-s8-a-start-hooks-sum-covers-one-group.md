@@ -11,3 +11,5 @@ Id: 9c8-closing-s8. The independent test of the clients and connectors found it.
 **Test.** `test_a_start_hooks_sum_over_one_groups_samples_is_refused`.
 
 **Cost, and what stays.** The same sum by `all_gather`, by `torch.distributed` or in a later hook is not seen. To give each group all the data would make a hook's pass as many times slower as there are groups, and would contradict `len(loader)`.
+
+**What its independent test found** (9c8-closing-w4). Lightning's own sum, as it sets up the validation, was refused too. Only the script's calls count now (`test_lightnings_own_sums_may_follow_a_read_of_the_training_loader`).

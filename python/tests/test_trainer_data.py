@@ -79,6 +79,22 @@ def test_a_start_hooks_sum_over_one_groups_samples_is_refused(monkeypatch, tmp_p
         script.fit(trainer, Summing(), DataLoader(script.points(), script.BATCH_SIZE))
 
 
+def test_lightnings_own_sums_may_follow_a_read_of_the_training_loader(monkeypatch, tmp_path):
+    class Reading(script.Classifier):
+        def on_fit_start(self):
+            self.trainer.fit_loop.setup_data()
+            assert list(self.trainer.train_dataloader)
+
+        def on_train_start(self):
+            raise InterruptedError
+
+    monkeypatch.setenv("SPARELINE_GROUPS", "2")
+    trainer = script.build(SparelineStrategy(), tmp_path, max_steps=2)
+    data = DataLoader(script.points(), script.BATCH_SIZE)
+    with pytest.raises(InterruptedError):
+        trainer.fit(Reading(), data, data)
+
+
 def test_lightning_itself_reads_no_training_batch(monkeypatch, tmp_path):
     monkeypatch.setattr(Counting, "__iter__", lambda _: iter(script.points()))
     monkeypatch.setattr(TrainingData, "_share", lambda _: pytest.fail("read"), raising=False)

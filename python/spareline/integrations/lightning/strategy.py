@@ -161,7 +161,9 @@ class _Strategy(Strategy):
     def reduce(self, tensor: Any, *args: Any, **kwargs: Any) -> Any:
         operation = kwargs.get("reduce_op", args[1] if len(args) > 1 else None)
         is_sum = str(getattr(operation, "name", operation)).lower() == "sum"
-        if is_sum and self._loop is None and self._data is not None and self._data.has_given_part:
+        is_scripts = not sys._getframe(1).f_globals.get("__name__", "").startswith("lightning.")
+        has_part = self._loop is None and self._data is not None and self._data.has_given_part
+        if is_sum and is_scripts and has_part:
             raise refusal(
                 "a start hook sums over the training loader and the ranks, which covers one group",
                 "go through the whole of `trainer.train_dataloader.dataset`, and reduce nothing",
