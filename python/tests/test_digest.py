@@ -38,6 +38,8 @@ def assert_hashes_like_torch(device: str) -> None:
     ways = device_digest.hash_with_kernel, device_digest.hash_with_torch
     found, expected = ([it.tolist() for it in way(lists, torch.device(device))] for way in ways)
     assert found == expected and found[1] != sum(it.sum() for each in lists for it in each)
+    tensors = [it.to(dtype) for it in lists[0] for dtype in (torch.float32, torch.bfloat16)]
+    assert device_digest.each_with_kernel(tensors).equal(device_digest.each_with_torch(tensors))
 
 
 def test_torch(device, monkeypatch):

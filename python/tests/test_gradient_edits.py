@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 
@@ -10,13 +11,15 @@ import pytest
 import torch
 from torch.distributed._functional_collectives import AsyncCollectiveTensor
 from torch.distributed.pipelining.schedules import PipelineScheduleSingle
+from torch.utils.checkpoint import checkpoint
 from torch.utils.hooks import RemovableHandle
 
 import gradient_edits_script
 import spareline
 from cluster import Cluster
-from spareline import heuristics
+from spareline import heuristics, torch_compat
 from spareline.checks.gradient_edits import EditWatch
+from spareline.gradients import marks
 from trainer_faults import add_warmup_pass, use_stub
 
 TROUBLES = Path(__file__).with_name("open_bugs_script.py")
@@ -391,6 +394,113 @@ def test_a_bit_that_flips_in_an_unread_gradient_is_undone(bit, outputs, stub, tm
     torch.testing.assert_close(model.weight, torch.full([outputs, 2], -1.0))
 
 
+def flip_unseen(parameter: torch.Tensor) -> None:
+    torch.Tensor.grad.__get__(parameter).data.view(-1).view(torch.uint8)[3] ^= 0x80
+
+
+def accumulating(counts: list[int], edit: Edit = lambda *_: None) -> Edit:
+    """Each step has that many backward passes in all. Only the first adds anything."""
+
+    def accumulate(run, model, inputs):
+        for _ in range(counts[run.current_step - 1] - 1):
+            (0 * model(inputs)).sum().backward()
+        edit(run, model, inputs)
+
+    return accumulate
+
+
+def test_a_steady_step_takes_two_calls_for_all_checksums(stub, monkeypatch):
+    def note(run, model, inputs):
+        seen.append(len(calls))
+
+    calls, seen, checksums = [], [], marks._checksums
+    monkeypatch.setattr(marks, "_checksums", lambda it: calls.append(len(it)) or checksums(it))
+    monkeypatch.setattr(heuristics, "_skipped", {heuristics.Check.HIDDEN_STATE})
+    model = torch.nn.Sequential(*(torch.nn.Linear(2, 2) for _ in range(12)))
+    assert train(accumulating([5] * 4, note), model) == USUAL_PASSES
+    assert calls[seen[-1] - 1 :] == [24, 24] and seen[-1] - seen[-2] == 2
+
+
+@pytest.mark.parametrize("count", [1, 2, 3, 4])
+def test_a_flip_after_the_last_backward_pass_is_undone_however_many_there_are(
+    count: int, stub, tmp_path
+):
+    def flip(run, model, inputs):
+        if run.current_step == 4 and once(tmp_path / "struck"):
+            flip_unseen(model.weight)
+
+    model = zeros()
+    assert train(accumulating([3, 3, 3, count], flip), model) == [*USUAL_PASSES, 4]
+    torch.testing.assert_close(model.weight, torch.full([1, 2], -1.0))
+
+
+def test_only_the_first_pass_that_is_shorter_than_the_steady_ones_is_repeated(stub):
+    passes = train(accumulating([4, 4, 4, 3, 3, 3, 3, 2, 2, 1]), zeros(), steps=10)
+    assert [passes.count(step) for step in (2, 4, 6, 8, 10)] == [1, 2, 1, 1, 1]
+
+
+def test_a_flip_between_two_passes_is_undone_if_a_block_follows(stub, tmp_path):
+    def edit(run, model, inputs):
+        if run.current_step == 4:
+            if once(tmp_path / "struck"):
+                flip_unseen(model.weight)
+            with run.scaling_gradients():
+                pass
+        (0 * model(inputs)).sum().backward()
+
+    model = zeros()
+    assert train(edit, model) == [*USUAL_PASSES, 4]
+    torch.testing.assert_close(model.weight, torch.full([1, 2], -1.0))
+
+
+@pytest.mark.parametrize("is_clipped", [False, True])
+def test_a_script_may_begin_to_read_between_two_passes(is_clipped: bool, stub):
+    def edit(run, model, inputs):
+        if run.current_step == 4:
+            model.weight.grad.data.clamp_(max=1 if is_clipped else 9)
+        (0 * model(inputs)).sum().backward()
+
+    with pytest.raises(spareline.BadInputError, match=REFUSAL) if is_clipped else nullcontext():
+        assert train(edit, zeros()) == USUAL_PASSES
+
+
+@pytest.mark.parametrize("way", ["eager", "reentrant", "compiled autograd", "in a compiled frame"])
+def test_a_gradient_has_its_checksum_when_backward_returns(way: str, device):
+    def backward() -> None:
+        inputs = torch.ones(2, device=device, requires_grad=True)
+        checkpoint(model, inputs, use_reentrant=way == "reentrant").sum().backward()
+
+    if "compiled" in way and device != "cpu":
+        pytest.skip("the fake GPU runs nothing that is compiled")
+    model = torch.nn.Linear(2, 2, device=device)
+    watch = EditWatch(dict(model.named_parameters()))
+    hook = torch_compat.untraced_hook(lambda _, parameter: watch.note_accumulated(parameter))
+    for each in model.parameters():
+        each.register_post_accumulate_grad_hook(partial(hook, 0))
+    watch.marks.begin(bucket_bytes=1 << 20)
+    with watch.body(is_first=False):
+        with torch._dynamo.config.patch(compiled_autograd=way == "compiled autograd"):
+            (torch.compile(backward, backend="eager") if "compiled" in way else backward)()
+        flip_unseen(model.weight)
+    watch.end(is_warmup=False)
+    assert watch.may_have_doubts() and watch.has_doubts(may_repeat=True)
+
+
+def test_a_checksum_follows_the_values_of_its_own_gradient(device, monkeypatch):
+    monkeypatch.setattr(marks, "_COPIED_BYTES_MAX", 1)
+    dtypes = torch.bfloat16, torch.float32, torch.float64, torch.complex64
+    plain = [torch.randn(300, 301).to(device, dtype) for dtype in dtypes]
+    plain.append(torch.zeros(0, 1, device=device))
+    expected = marks.checksums_of(plain)
+    assert marks.checksums_of(it.t().contiguous().t() for it in plain).equal(expected)
+    assert marks.checksums_of(plain[::-1]).flip(0).equal(expected)
+    assert marks.are_nonzero([*plain, plain[0] * -0.0]).tolist() == [True] * 4 + [False] * 2
+    for nth, each in enumerate(plain[:4]):
+        each.view(torch.uint8)[-1, -1] ^= 1
+        changed = marks.checksums_of(plain) != expected
+        assert changed.tolist() == [it <= nth for it in range(5)]
+
+
 def test_a_step_registers_no_hook_and_leaves_grad_as_it_was(stub):
     def note(run, model, inputs):
         made.append(RemovableHandle.next_id)
@@ -570,3 +680,10 @@ def test_a_gradient_may_be_dropped_between_two_steps_of_a_pipeline(monkeypatch, 
         PipelineScheduleSingle.step()
     with pytest.raises(spareline.BadInputError) if is_clipped else nullcontext():
         watch.end(is_warmup=True)
+
+
+def test_a_sharded_model_repeats_only_a_damaged_pass_and_its_first_short_one(cluster, device):
+    options = "--groups 1 --hosts-per-group 2 --spares 0 --coordinators 1"
+    cluster.launch(options, TROUBLES.with_name("sharded_marks_script.py"), cluster.out, device)
+    cluster.finish()
+    assert "".join((cluster.out / "passes").read_text().split()) == "1234456678"

@@ -10,7 +10,7 @@ use spareline_host::summarize;
 use spareline_protocol::Summary;
 use twox_hash::XxHash3_64;
 
-use crate::spread::spread;
+use crate::spread::{self, spread};
 
 const PIECE_BYTES: usize = 32 << 10;
 /// Blocks and slices are whole rows, which is what one vector instruction takes.
@@ -87,6 +87,19 @@ pub fn fingerprints(buckets: &[Vec<Source>], slice_bytes: usize) -> (Vec<u64>, S
         hashes[bucket] = hashes[bucket].wrapping_add(hash);
     }
     (hashes, results.iter().map(|&(.., summary)| summary).sum())
+}
+
+/// One hash for each of `count` tensors. In place of an offset, a source has its tensor's index.
+pub fn hash_each(sources: &[Source], count: usize) -> Vec<u64> {
+    let all = sources.iter().flat_map(|&(index, bytes)| {
+        bytes.chunks(spread::PIECE_BYTES).enumerate().map(move |(nth, piece)| (index, nth, piece))
+    });
+    let size_bytes = sources.iter().map(|(_, bytes)| bytes.len()).sum();
+    let mut hashes = vec![0u64; count];
+    for (index, hash) in spread(size_bytes, all, |(index, nth, it)| (index, hash_of(nth, it))) {
+        hashes[index] = hashes[index].wrapping_add(hash);
+    }
+    hashes
 }
 
 /// What [`average`] has seen.

@@ -56,6 +56,7 @@ class Observer:
         The other groups wait for this one inside `taking_long`.
         """
         self._known, self._group, self._taking_long = known, group, taking_long
+        self._gradients = gradients
         gather = (lambda ours: [ours]) if group is None else group.gather
         self._probes = probes = Probes(known.state, gather)
         self._body = body = LoopChecks(model, known.state, saved, probes, gradients, on_step)
@@ -91,6 +92,9 @@ class Observer:
         self._body.before_step(task.step - task.unused_steps, last_step)
 
     def before_pass(self, step: int, *, is_warmup: bool, has_joined: bool) -> None:
+        gradients, may_skip = self._gradients, self._may_repeat and not is_warmup
+        bucket_bytes = 4 * gradients.bucketing.bucket_floats
+        self._probes.edits.marks.begin(gradients.microbatches, bucket_bytes, may_skip=may_skip)
         self._body.begin_body(None if is_warmup else step, stands_for=step if has_joined else None)
 
     def _after_accumulation(self, parameter: Tensor) -> None:

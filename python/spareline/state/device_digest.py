@@ -43,6 +43,25 @@ def hash_each(lists: _Lists, device: torch.device) -> tuple[Tensor, Tensor]:
     return (hash_with_kernel if _has_kernel(device) else hash_with_torch)(lists, device)
 
 
+def digest_each(tensors: Sequence[Tensor]) -> Tensor:
+    """Queues one int64 for each contiguous tensor. An element has at most four bytes."""
+    return (each_with_kernel if _has_kernel(tensors[0].device) else each_with_torch)(tensors)
+
+
+def each_with_kernel(tensors: Sequence[Tensor]) -> Tensor:
+    device, count = tensors[0].device, len(tensors)
+    tiles, _ = _tiles(np.full(count, _MULTIPLIER), tensors, device, np.arange(count))
+    totals = torch.zeros(count, dtype=torch.int64, device=device)
+    with torch.cuda.device(device):
+        _add_tiles(tiles, totals)
+    return totals
+
+
+def each_with_torch(tensors: Sequence[Tensor]) -> Tensor:
+    words = (it.detach().view(-1).view(getattr(torch, f"int{8 * it.itemsize}")) for it in tensors)
+    return torch.stack([with_torch([(_MULTIPLIER, each)])() for each in words])
+
+
 def hash_with_kernel(lists: _Lists, device: torch.device) -> tuple[Tensor, Tensor]:
     keys = np.concatenate([_keys(each) for each in lists])
     tiles, counts = _tiles(keys, list(chain.from_iterable(lists)), device)
@@ -93,17 +112,23 @@ def with_torch(runs: Sequence[Run]) -> Launch:
 
 @cache
 def _has_kernel(device: torch.device) -> bool:
-    def probe(digest: Callable[..., Launch], hash: Callable[..., tuple[Tensor, ...]]) -> list[int]:
+    def probe(
+        digest: Callable[..., Launch],
+        hash: Callable[..., tuple[Tensor, ...]],
+        each: Callable[..., Tensor],
+    ) -> list[int]:
         words = torch.arange(-9, 5, device=device).to(torch.int32)
-        return [int(it) for it in (digest([(3, words)])(), *hash([[words.float()]], device))]
+        found = digest([(3, words)])(), *hash([[words.float()]], device), *each(words.split(9))
+        return list(map(int, found))
 
     # Triton comes with PyTorch on Linux, but needs a C compiler and a GPU that it knows.
     try:
-        found = probe(with_kernel, hash_with_kernel)
+        found = probe(with_kernel, hash_with_kernel, each_with_kernel)
     except Exception as error:
         _log.warning("digests will be slow, as Triton does not work here: %s", error)
         return False
-    assert found == probe(with_torch, hash_with_torch), "the kernel gives a wrong digest"
+    expected = probe(with_torch, hash_with_torch, each_with_torch)
+    assert found == expected, "the kernel gives a wrong digest"
     return True
 
 
@@ -120,10 +145,14 @@ def _add_tiles(tiles: Tensor, total: Tensor, sums: Tensor | None = None) -> None
 
 
 def _tiles(
-    keys: NDArray[np.int64], words: Sequence[Tensor], device: torch.device
+    keys: NDArray[np.int64],
+    words: Sequence[Tensor],
+    device: torch.device,
+    places: NDArray[np.int64] | None = None,
 ) -> tuple[Tensor, NDArray[np.int64]]:
     """A row for each tile: its address, its number of words, their width and the first weight.
 
+    Above its three bits, the width has the tensor's place in the result, by default the first.
     Also gives the number of tiles of each tensor.
     """
     columns = [list(map(it, words)) for it in (Tensor.data_ptr, Tensor.numel, Tensor.element_size)]
@@ -134,6 +163,8 @@ def _tiles(
     tiles[:, 0] += starts * tiles[:, 2]
     tiles[:, 1] = np.minimum(tiles[:, 1] - starts, _TILE_WORDS)
     tiles[:, 3] += 2 * starts
+    if places is not None:
+        tiles[:, 2] += places.repeat(counts) << 3
     on_host = torch.from_numpy(np.ascontiguousarray(tiles)).pin_memory()
     return on_host.to(device, non_blocking=True), counts
 

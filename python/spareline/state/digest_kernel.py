@@ -10,13 +10,14 @@ _MULTIPLIER = tl.constexpr(0x5851F42D4C957F2D)
 
 @triton.jit
 def add_tiles(tiles, total, sums):
-    """Adds the digest of one tile to `total`. Integers add up the same in any order.
+    """Adds the digest of one tile to its place in `total`. Integers add up the same in any order.
 
     With `sums` the words are float32, the digest is scrambled, and the tile's signed sum is stored.
     """
     row = 4 * tl.program_id(0).to(tl.int64)
     address, words = tl.load(tiles + row), tl.load(tiles + row + 1).to(tl.int32)
-    width, key = tl.load(tiles + row + 2), tl.load(tiles + row + 3)
+    place_and_width, key = tl.load(tiles + row + 2), tl.load(tiles + row + 3)
+    width = place_and_width & 7
     if sums is not None:
         digest, signed = _scrambled_sums(address.to(tl.pointer_type(tl.int32)), words, key)
         tl.store(sums + row, signed)
@@ -26,7 +27,7 @@ def add_tiles(tiles, total, sums):
         digest = _weighted_sum(address.to(tl.pointer_type(tl.int16)), words, key)
     else:
         digest = _weighted_sum(address.to(tl.pointer_type(tl.int8)), words, key)
-    tl.atomic_add(total, digest, sem="relaxed")
+    tl.atomic_add(total + (place_and_width >> 3), digest, sem="relaxed")
 
 
 @triton.jit

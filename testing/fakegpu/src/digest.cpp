@@ -10,7 +10,8 @@ namespace {
 struct Tile {
   const void* address;
   int64_t length;
-  int64_t element_bytes;
+  uint64_t element_bytes : 3;
+  uint64_t place : 61;
   uint64_t first_weight;
 };
 
@@ -41,7 +42,7 @@ extern "C" void fakegpu_digest(cudaStream_t stream, const Tile* tiles, long coun
           weight = scramble(weight);
           sum += (int32_t(weight) < 0 ? -1 : 1) * static_cast<const float*>(tile->address)[index];
         }
-        *total += weight * element(*tile, index);
+        total[tile->place] += weight * element(*tile, index);
       }
       if (sums) sums[4 * (tile - tiles)] = sum;
     }

@@ -69,6 +69,20 @@ pub fn fingerprints(
     (hashes.into_iter().map(u64::cast_signed).collect(), summary.norm_squared, summary.sum)
 }
 
+/// A hash of the memory at each address, which `owner` must keep alive.
+#[pyfunction]
+pub fn hash_each(
+    py: Python<'_>,
+    addresses: Vec<usize>,
+    sizes_bytes: Vec<usize>,
+    owner: Py<PyAny>,
+) -> PyResult<Vec<i64>> {
+    let count = addresses.len();
+    let sources = Sources::new((0..count).collect(), addresses, sizes_bytes, owner)?;
+    let hashes = py.detach(|| exchange::hash_each(&sources.read(), count));
+    Ok(hashes.into_iter().map(u64::cast_signed).collect())
+}
+
 /// Gives the blocks' checksums, and the mean's checksum and sum.
 #[pyfunction]
 pub fn average_blocks(

@@ -1,0 +1,180 @@
+"""Checksums of gradients as autograd leaves them. `checks/gradient_edits.py` compares with them.
+
+A checksum for each tensor in each micro-batch would take longer than a model of small tensors does.
+So one call covers a bucket's worth of gradients, or what is left when the backward pass ends. And
+once two passes have accumulated equally often, the accumulations before the last are *skipped*.
+
+If a skipped accumulation turns out to be the last, its gradient was unguarded, and the pass must be
+repeated. After that nothing is skipped any more, so a process repeats at most one pass.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
+from operator import attrgetter, lt
+
+import torch
+from torch import Tensor
+
+from spareline import _native, torch_compat
+from spareline.layout import local, local_piece, local_pieces
+from spareline.state import device_digest
+from spareline.tensors import storage_of
+from spareline.torch_compat import count_writes, gradient_of
+
+# Gradients that are not contiguous are copied for their checksums. This bounds the copies.
+_COPIED_BYTES_MAX = 64 << 20
+
+
+class Marks:
+    """It knows a parameter by its index. Call `begin` and `end` around each pass."""
+
+    def __init__(self, parameters: Sequence[Tensor]) -> None:
+        self._parameters = parameters
+        self._gpu = next((it.device.index for it in parameters if it.is_cuda), None)
+        #: The streams on which gradients have come, by handle. FSDP2 has one of its own.
+        self._streams: dict[int, torch.cuda.Stream] = {}
+        #: By the number of micro-batches: `_needed` of the latest pass, and whether that of the
+        #: pass before was the same.
+        self._history: dict[int | None, tuple[list[int], bool]] = {}
+        self._has_been_short = False
+        self._flush_untraced = torch.compiler.disable(self._flush)
+        self.begin()
+
+    def begin(
+        self, microbatches: int | None = None, bucket_bytes: int = 0, *, may_skip: bool = False
+    ) -> None:
+        self._microbatches, self._bucket_bytes = microbatches, bucket_bytes
+        #: How often autograd has given each gradient, now and when the first mark was needed.
+        self.arrivals = [0] * len(self._parameters)
+        self._needed: list[int] | None = None
+        due, is_steady = self._history.get(microbatches, ([], False))
+        self._due = due if may_skip and is_steady and not self._has_been_short else self.arrivals
+        #: The gradients whose latest accumulation was skipped.
+        self.skipped: set[int] = set()
+        #: Autograd's count of writes at each gradient's latest mark, and the checksum.
+        self.writes: dict[int, int] = {}
+        self.checksums: dict[int, Tensor] = {}
+        #: The marked gradients, by `address_of`.
+        self.by_storage: dict[int | None, set[int]] = defaultdict(set)
+        #: The marked gradients that wait for their checksums.
+        self._waiting: dict[int, Tensor] = {}
+        self._waiting_bytes = 0
+        #: The backward pass at whose end they get them.
+        self._backward: int | None = None
+
+    def count_arrival(self, index: int) -> bool:
+        """Returns whether this accumulation needs a mark."""
+        self.arrivals[index] += 1
+        if self.arrivals[index] < self._due[index]:
+            self.skipped.add(index)
+            return False
+        return True
+
+    def mark_arrival(self, index: int, gradient: Tensor | None) -> None:
+        """From a hook. The checksum follows with its bucket, or before `backward` returns."""
+        self._note(index, gradient)
+        self.skipped.discard(index)
+        gpu = self._gpu
+        if gpu is not None and (it := torch_compat.current_stream_handle(gpu)) not in self._streams:
+            self._streams[it] = torch.cuda.current_stream(gpu)
+        backward = torch_compat.current_backward()
+        if backward is None or self._waiting_bytes >= self._bucket_bytes:
+            self._flush()
+        elif backward != self._backward:
+            self._backward = backward
+            torch_compat.call_after_backward(self._flush_untraced)
+
+    def mark(self, indices: Iterable[int]) -> None:
+        """Marks these gradients as they are now."""
+        for index in indices:
+            self._note(index, gradient_of(self._parameters[index]))
+            self.skipped.discard(index)
+        self._flush()
+
+    def catch_up(self, indices: Sequence[int]) -> None:
+        """These marks are needed now. Skipped gradients get late ones, and stay in `skipped`."""
+        if indices and self._needed is None and any(self.arrivals):
+            self._needed, self._due = self.arrivals.copy(), self.arrivals
+            for index in self.skipped:
+                self._note(index, gradient_of(self._parameters[index]))
+        if not self._waiting.keys().isdisjoint(indices):
+            self._flush()
+
+    def _flush(self) -> None:
+        """Queues the checksums of the waiting gradients."""
+        waiting, self._waiting, self._waiting_bytes = self._waiting, {}, 0
+        if waiting:
+            for stream in self._streams.values():
+                if stream != (current := torch.cuda.current_stream(self._gpu)):
+                    current.wait_stream(stream)
+            found = checksums_of(waiting.values())
+            self.checksums.update(zip(waiting, found.unbind(), strict=True))
+
+    def end(self) -> None:
+        """Learns from a pass that has trained."""
+        needed = self._needed or self.arrivals.copy()
+        before, _ = self._history.get(self._microbatches, ([], False))
+        self._has_been_short |= any(map(lt, needed, before))
+        self._history[self._microbatches] = needed, needed == before
+
+    def _note(self, index: int, gradient: Tensor | None) -> None:
+        if gradient is None:
+            self.checksums.pop(index, None)
+            self._waiting.pop(index, None)
+            return
+        self.writes[index], self._waiting[index] = count_writes(gradient), gradient
+        piece = local_piece(gradient)
+        self._waiting_bytes += piece.numel() * piece.itemsize
+        if (address := address_of(piece)) is not None:
+            self.by_storage[address].add(index)
+
+
+def address_of(tensor: Tensor) -> int | None:
+    return None if (storage := storage_of(tensor)) is None else storage.data_ptr()
+
+
+def _elements(gradient: Tensor) -> Tensor:
+    """This rank's, in a row. A sparse gradient has the same before and after `coalesce`."""
+    values = torch_compat.awaited(local(torch_compat.awaited(gradient))).detach()
+    values = (values.coalesce() if values.is_sparse else values).to_dense()
+    values = torch.view_as_real(values.resolve_conj()) if values.is_complex() else values
+    return values.resolve_neg().contiguous().view(-1)
+
+
+def checksums_of(gradients: Iterable[Tensor]) -> Tensor:
+    """One int64 for each, which any flipped bit changes. It does not wait for a GPU."""
+    with torch_compat.outside_modes(), torch_compat.without_function_modes():
+        found = [_checksums(each) for each in _in_rows(gradients)]
+        return found[0] if len(found) == 1 else torch.cat(found)
+
+
+def are_nonzero(gradients: Iterable[Tensor]) -> Tensor:
+    """One bool for each. It does not wait for a GPU."""
+    with torch_compat.outside_modes(), torch_compat.without_function_modes(), torch.no_grad():
+        norms = (torch_compat.foreach_norm(each, 1) for each in _in_rows(gradients))
+        return torch.stack(list(chain.from_iterable(norms))) != 0
+
+
+def _in_rows(gradients: Iterable[Tensor]) -> Iterator[list[Tensor]]:
+    """Contiguous tensors with the same values, in as few lists as the copies allow."""
+    rows: list[Tensor] = []
+    copied_bytes = 0
+    for each in local_pieces(gradients):
+        is_plain = type(each) is Tensor and each.layout == torch.strided and each.is_contiguous()
+        if not is_plain or each.is_neg() or each.is_complex():
+            if copied_bytes >= _COPIED_BYTES_MAX:
+                yield rows
+                rows, copied_bytes = [], 0
+            each = _elements(each)
+            copied_bytes += each.nbytes
+        rows.append(each)
+    yield rows
+
+
+def _checksums(rows: list[Tensor]) -> Tensor:
+    if not rows[0].is_cpu:
+        words = [it if it.itemsize <= 4 else it.detach().view(-1).view(torch.int32) for it in rows]
+        return device_digest.digest_each(words)
+    places = list(map(Tensor.data_ptr, rows)), list(map(attrgetter("nbytes"), rows))
+    return torch.tensor(_native.hash_each(*places, rows), dtype=torch.int64, device="cpu")
