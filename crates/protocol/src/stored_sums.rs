@@ -59,6 +59,11 @@ impl FailedDisks {
         self.0.contains_key(&rank)
     }
 
+    /// The lanes that have a failed disk.
+    pub fn ranks(&self) -> impl Iterator<Item = Rank> {
+        self.0.keys().copied()
+    }
+
     /// Whether the disks of all these groups in a lane have failed, which leaves its sum to keepers.
     pub fn covers(&self, rank: Rank, groups: &GroupSet) -> bool {
         self.0.get(&rank).is_some_and(|failed| groups.iter().all(|it| failed.contains(it)))
@@ -159,6 +164,9 @@ pub enum SumReport {
     /// The host's disk is still writing this file, which is overdue. This reaches the leader before
     /// the vote or the inventory that follows it.
     Writing(SumFile),
+    /// The host is about to vote, and its disk has yet to sync this copy of an earlier step, which it keeps
+    /// for another lane.
+    Keeping(SumFile),
     /// The host could not store its stripe of this step, for this reason.
     NotWritten(Step, #[serde(deserialize_with = "crate::received_text")] String),
     /// All files on the host's disk. It is sent in each session and after each restore.

@@ -109,7 +109,7 @@ timeouts! {
     store_wait, "store_wait_s" = 120_000;
 
     /// The longest that a commit waits for every copy of a reduced gradient to be synced. It waits 20 s
-    /// more for the first copy.
+    /// more for the first copy. A disk that alone has delayed commits by this much loses its part.
     sum_write, "sum_write_s" = 1_000;
 }
 

@@ -175,6 +175,67 @@ fn the_slower_disk_of_a_stripe_does_not_set_the_pace() {
     assert_power_cut_redoes_nothing(&mut world);
 }
 
+/// The mean over about `lasting`, from one commit to another.
+fn step_time(world: &mut World, lasting: Duration) -> Duration {
+    let (first, mut took) = (world.committed(), lasting);
+    assert_eq!(world.run_for(lasting), Ok(()));
+    let last = world.committed();
+    while world.committed() == last {
+        assert_eq!(world.run_for(SECOND / 1000), Ok(()));
+        took += SECOND / 1000;
+    }
+    took / (world.committed().0 - first.0) as u32
+}
+
+/// Steps are longer than the slow disk's syncs, or shorter. With `relays`, reports go through leads.
+#[test]
+fn one_disk_with_slow_syncs_delays_no_commit_and_steps_stay_durable() {
+    for (compute_ms, ranks, relays) in
+        [(1000, 1, false), (1000, 4, true), (50, 1, false), (50, 4, true)]
+    {
+        let mut shape = shape(4, ranks);
+        (shape.compute_time, shape.sum_sync_time) = (SECOND * compute_ms / 1000, SECOND / 200);
+        (shape.spec.relays, shape.spec.checkpoint_every_steps) = (Some(relays), 10_000);
+        for slot in ["g0r0", "g1r0", "g2r0", "g3r0"] {
+            let [mut sound, mut world] = [(); 2].map(|_| at_step(shape.clone(), 1, 3));
+            world.slow_sum_disk(holder(&world, slot), 50);
+            [&mut sound, &mut world].into_iter().for_each(|it| train(it, 20, 30));
+            let lasting = shape.compute_time * 20;
+            let [usual, slowed] = [&mut sound, &mut world].map(|it| step_time(it, lasting));
+            let case = format!("{compute_ms} ms, {ranks} ranks, {slot}: {usual:?}, {slowed:?}");
+            assert!(slowed < usual + SECOND / 200, "{case}");
+            assert!(world.durable_step().0 + 2 >= world.committed().0, "{case}");
+            assert_power_cut_redoes_nothing(&mut world);
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_stays_slow_gets_no_stripe_back_until_it_has_recovered() {
+    let shape = Shape { compute_time: SECOND / 10, sum_sync_time: SECOND / 200, ..shape(4, 1) };
+    let mut world = at_step(shape, 1, 3);
+    let has_failed = |it: &World| !it.run_state().unwrap().stored_sums().failed_disks().is_empty();
+    let node = writers(&world)[0];
+    world.slow_sum_disk(node, 50);
+    assert_eq!(world.run_until(SECOND * 5, has_failed), Ok(true));
+    assert_eq!(world.run_until(SECOND * 130, |it| !has_failed(it)), Ok(false));
+    world.slow_sum_disk(node, 1);
+    assert_eq!(world.run_until(SECOND * 70, |it| !has_failed(it)), Ok(true));
+}
+
+#[test]
+fn disks_that_are_slow_alike_or_for_a_moment_keep_their_stripes_and_skip_no_copy() {
+    let mut shape = Shape { compute_time: SECOND / 20, sum_sync_time: SECOND / 5, ..shape(4, 2) };
+    shape.spec.checkpoint_every_steps = 10_000;
+    let mut world = at_step(shape, 1, 3);
+    for _ in 0..3 {
+        world.hang_sum_disk(writers(&world)[0], SECOND / 2);
+        train(&mut world, 30, 30);
+    }
+    assert!(world.run_state().unwrap().stored_sums().failed_disks().is_empty());
+    assert!(world.durable_step().0 + 2 >= world.committed().0);
+}
+
 #[track_caller]
 fn assert_loss_keeps_durable_steps(world: &mut World, lost: &[Node]) {
     let durable = world.durable_step();

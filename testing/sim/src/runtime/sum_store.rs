@@ -92,9 +92,16 @@ impl World {
         self.hosts[node.0].sum_disk_busy_until = self.now + lasting;
     }
 
+    /// The host's disk takes this many times as long for its sums, and the rest of the host is as fast as ever.
+    pub fn slow_sum_disk(&mut self, node: Node, factor: u32) {
+        self.hosts[node.0].sum_disk_slowdown = Some(factor);
+        self.checker.troubled_at = Some(self.now);
+    }
+
     /// Runs the errand once the disk has done all earlier work, and has then worked for `takes`.
     fn after_sum_disk(&mut self, node: Node, takes: Duration, background_work: BackgroundWork) {
-        let takes = takes * self.slowdown(node) + Duration::from_nanos(1);
+        let factor = self.hosts[node.0].sum_disk_slowdown.unwrap_or(1);
+        let takes = takes * self.slowdown(node) * factor + Duration::from_nanos(1);
         let host = &mut self.hosts[node.0];
         host.sum_disk_busy_until = host.sum_disk_busy_until.max(self.now) + takes;
         host.sum_tasks_queued += u32::from(matches!(background_work, BackgroundWork::SumTask(_)));

@@ -69,6 +69,8 @@ pub struct HostNode {
     pub has_shard_store: bool,
     /// When the thread of the stored sums will have done its tasks, and how many those are.
     pub sum_disk_busy_until: Time,
+    /// How many times as long as usual the disk takes for its sums, if it is slow.
+    pub sum_disk_slowdown: Option<u32>,
     pub sum_tasks_queued: u32,
     /// The sums that it has handed to that thread in whole, and when. Oldest first.
     pub unsynced_sums: Vec<(SumFile, Time)>,

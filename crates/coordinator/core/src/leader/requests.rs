@@ -39,7 +39,7 @@ impl Leader {
                         cx.storage.on_sums(cx.hosts.view(now, run_state), host, report);
                     }
                 }
-                self.wake_for_commit();
+                self.wake_for_commit(run_state);
             }
             (Request::Report(report), Some(host)) => {
                 if cx.hosts.note_report(now, run_state, host, *report) {
@@ -59,7 +59,7 @@ impl Leader {
             }
             (Request::Sums(report), Some(host)) => {
                 cx.storage.on_sums(cx.hosts.view(now, run_state), host, report);
-                self.wake_for_commit();
+                self.wake_for_commit(run_state);
             }
             (Request::UpdateFailed(step, why), Some(host)) => {
                 self.recovery.note_failed_update(cx.view(), host, step, &why);
@@ -88,10 +88,16 @@ impl Leader {
         self.admission.welcome(&mut self.shared.context(run_state));
     }
 
-    /// The commit may have been waiting for a report on stored sums.
-    fn wake_for_commit(&mut self) {
-        if self.shared.hosts.votes().is_complete() && self.proposal.is_none() {
-            self.shared.clock.wake_now();
+    /// The commit may have been waiting for a report on stored sums. Most of those follow the votes, and a
+    /// decision that commits nothing scans the hosts, so only the report that ends the wait leads to one.
+    fn wake_for_commit(&mut self, run_state: &RunState) {
+        let cx = &mut self.shared.context(run_state);
+        if cx.hosts.votes().is_complete() && self.proposal.is_none() {
+            let view = cx.hosts.view(cx.now, run_state);
+            cx.storage.sums.writes.observe_wait(view);
+            if !cx.storage.sums.delays_commit(view) {
+                cx.clock.wake_now();
+            }
         }
     }
 

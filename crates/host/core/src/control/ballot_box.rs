@@ -98,6 +98,11 @@ impl BallotBox {
         self.held.clear();
     }
 
+    /// Whether votes of this round have gone on to the leader, and none is waiting for the others.
+    pub fn has_voted_in(&self, round: &Round) -> bool {
+        self.round >= (round.generation, round.step) && self.wake_at().is_none()
+    }
+
     pub fn wake_at(&self) -> Option<Now> {
         (!self.is_sent && !self.held.is_empty()).then(|| self.held_since + HOLD_MAX)
     }

@@ -204,7 +204,7 @@ impl Host {
         }
         let is_whole = self.step.stage() == Some(Stage::Reduced);
         sums.store(now, &self.view, |block| self.step.block(block), is_whole, out);
-        // The leader must hear of a written sum before the vote, so that one entry logs both.
+        // The leader must hear of an overdue file before the vote, or it would not wait for that.
         self.report_sums();
     }
 

@@ -301,6 +301,7 @@ impl HostTable {
         report.note_vote(&vote);
         self.groups[slot.group.index()].note_report(slot, &self.sessions[host.index()]);
         self.votes.record(slot, vote);
+        self.note_if_complete(now);
     }
 
     /// Counts a lead's vote for the round in flight.
@@ -311,6 +312,13 @@ impl HostTable {
             let id = run_state.assignments().holder(first).and_then(|it| run_state.pass_id(it));
             self.groups[first.group.index()]
                 .set_total(id.zip(self.votes.pass(first.group).cloned()));
+            self.note_if_complete(now);
+        }
+    }
+
+    fn note_if_complete(&mut self, now: Now) {
+        if self.votes.is_complete() {
+            self.votes.completed_at.get_or_insert(now);
         }
     }
 

@@ -5,7 +5,7 @@ mod group_pass;
 use std::time::Duration;
 
 use spareline_protocol::{
-    Ballot, Digest, GroupId, HostId, PassTotal, Rank, SectionVote, Slot, Step, Tally, Vote,
+    Ballot, Digest, GroupId, HostId, Now, PassTotal, Rank, SectionVote, Slot, Step, Tally, Vote,
 };
 
 pub(crate) use self::group_pass::GroupPass;
@@ -23,6 +23,8 @@ pub(crate) struct Votes {
     missing: usize,
     /// Whether some voter has named a group that it waited for.
     has_waits: bool,
+    /// When the last missing vote came.
+    pub completed_at: Option<Now>,
 }
 
 #[derive(Debug, Default)]
@@ -71,7 +73,7 @@ impl Votes {
         };
         let (by_group, missing) =
             (spec.group_ids().map(empty).collect(), participants.len() * sections);
-        Self { by_group, ranks, section_ranks, missing, has_waits: false }
+        Self { by_group, ranks, section_ranks, missing, ..Self::default() }
     }
 
     /// Counts the vote of a slot among the participants.

@@ -106,6 +106,7 @@ impl StepInFlight {
 
     /// The entry that ends the round in flight, if that is over.
     pub fn propose(&mut self, cx: &mut Context, parts: Parts) -> Option<Entry> {
+        cx.storage.sums.writes.observe_wait(cx.hosts.view(cx.now, cx.run_state));
         let view = cx.view();
         let Some(results) = StepResults::gather(view) else { return self.ask_for_ranks(cx) };
         let end_of_trials = match parts.verification.review(view, &results) {

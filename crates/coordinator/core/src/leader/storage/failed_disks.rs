@@ -51,6 +51,8 @@ struct Unstored {
 struct Failure {
     step: Step,
     is_refusal: bool,
+    /// When it last refused one, unless it has kept up since.
+    refused_at: Option<Now>,
     since: Now,
 }
 
@@ -79,9 +81,11 @@ impl DiskFailures {
         match *report {
             SumReport::Writing(file) if is_first_copy(view, host, file) => {}
             SumReport::NotWritten(step, _) | SumReport::Writing(SumFile { step, .. }) => {
-                let since = self.failing.get(&host).map_or(now, |it| it.since);
+                let former = self.failing.get(&host);
+                let since = former.map_or(now, |it| it.since);
                 let is_refusal = matches!(report, SumReport::NotWritten(..));
-                self.failing.insert(host, Failure { step, is_refusal, since });
+                let refused_at = is_refusal.then_some(now).or(former.and_then(|it| it.refused_at));
+                self.failing.insert(host, Failure { step, is_refusal, refused_at, since });
             }
             SumReport::Written { file, .. }
                 if self.failing.get(&host).is_some_and(|it| it.step <= file.step) =>
@@ -130,12 +134,23 @@ impl DiskFailures {
             SumVerdict::Redo(Box::new(Entry::MoveStripes { generation, failed, state_to_save }))
         };
         if writes.is_stored(run_state) {
-            if now < self.next_move_at || self.failing.is_empty() && logged.is_empty() {
+            // A disk that has run up a debt has cost more than a move does.
+            let slow =
+                Vec::from_iter(writes.debts.overdrawn(view).filter_map(|it| slot_of(view, it)));
+            let is_due =
+                now >= self.next_move_at && !(self.failing.is_empty() && logged.is_empty());
+            if !is_due && slow.iter().all(|&it| logged.contains(it)) {
                 return SumVerdict::Commit;
             }
-            let failed = self.failed_disks(view, |slot, it| {
-                it.is_refusal && (logged.contains(slot) || now >= it.since + FAILURE_LASTS_AFTER)
+            // A slow disk takes some files and refuses others.
+            let failed = self.failed_disks(view, |slot, it| match logged.contains(slot) {
+                true => {
+                    it.is_refusal || it.refused_at.is_some_and(|at| now < at + FAILURE_LASTS_AFTER)
+                }
+                false => it.is_refusal && now >= it.since + FAILURE_LASTS_AFTER,
             });
+            let kept = logged.slots().filter(|_| !is_due);
+            let failed = FailedDisks::from_iter(failed.slots().chain(kept).chain(slow));
             if failed == *logged || run_state.transfer().is_some() || !view.is_on_time() {
                 return SumVerdict::Commit;
             }
@@ -163,7 +178,8 @@ impl DiskFailures {
         if let Some(earlier) = earlier.filter(|it| it.generation == generation) {
             // These keepers hang, or are so slow that they need longer next time.
             for (host, _) in self.first_copies.owing(view) {
-                self.failing.entry(host).or_insert(Failure { step, is_refusal: false, since: now });
+                let late = Failure { step, is_refusal: false, refused_at: None, since: now };
+                self.failing.entry(host).or_insert(late);
                 let patience = (earlier.patience * 2).min(RETRY_GAP_MAX_WHILE_WRITING);
                 self.unstored = Some(Unstored { patience, ..earlier });
             }
@@ -183,11 +199,14 @@ impl DiskFailures {
 
     /// The participants whose disks have a failure that `counts`.
     fn failed_disks(&self, view: View, counts: impl Fn(Slot, Failure) -> bool) -> FailedDisks {
-        let working = self.failing.iter().filter(|&(&host, _)| view.participates(host));
-        let slots = working.filter_map(|(&host, &failure)| {
-            let slot = view.run_state.assignments().host(host).slot()?;
-            counts(slot, failure).then_some(slot)
+        let slots = self.failing.iter().filter_map(|(&host, &failure)| {
+            slot_of(view, host).filter(|&slot| counts(slot, failure))
         });
         slots.collect()
     }
+}
+
+/// `None` unless the host participates.
+fn slot_of(view: View, host: HostId) -> Option<Slot> {
+    view.run_state.assignments().host(host).slot().filter(|_| view.participates(host))
 }

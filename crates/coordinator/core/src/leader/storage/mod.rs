@@ -6,6 +6,7 @@ mod durability;
 mod failed_disks;
 mod first_copies;
 mod host_lookup;
+mod second_copies;
 mod stored_sums;
 mod stripes;
 mod sum_holders;

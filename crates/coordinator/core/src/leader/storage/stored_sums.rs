@@ -63,7 +63,7 @@ impl SumTracker {
         self.writes.on_report(view, host, &report);
         match report {
             SumReport::Written { .. } => drop(self.failures.remove(&host)),
-            SumReport::Writing(_) => {}
+            SumReport::Writing(_) | SumReport::Keeping(_) => {}
             SumReport::NotWritten(_, why) => drop(self.failures.insert(host, (view.now, why))),
             SumReport::Inventory { restore, spans } => {
                 self.on_inventory(view, host, restore, spans)
@@ -95,10 +95,6 @@ impl SumTracker {
 
     pub fn delays_commit(&self, view: View) -> bool {
         self.writes.delays_commit(view)
-    }
-
-    pub fn awaited_disk(&self, view: View, at: Now) -> Option<HostId> {
-        self.writes.awaited_disk(view, at)
     }
 
     pub fn unlogged(&mut self, run_state: &RunState, until: Step) -> Vec<WrittenSum> {
@@ -240,7 +236,7 @@ impl SumTracker {
             let step = run_state.position().next();
             format!("the replay waits for the stored sum of step {step}: {why}")
         });
-        let slow = self.awaited_disk(view, view.now).map(|host| {
+        let slow = self.writes.awaited_disk(view, view.now).map(|host| {
             let name = &run_state.assignments().host(host).name;
             format!("the commit waits for the slow disk of {name} to sync a step's sum")
         });

@@ -1,6 +1,6 @@
 //! The stripes of one round's sum that hosts have reported. Commits and polls read only its totals.
 
-use spareline_protocol::{HostId, StoredLane, SumFile};
+use spareline_protocol::{HostId, Rank, StoredLane, SumFile};
 
 /// What hosts have reported of one stripe.
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +58,16 @@ impl Stripes {
     /// Whether every stripe has been written.
     pub fn is_whole(&self) -> bool {
         self.whole_lanes == self.lanes.len() && !self.has_conflict
+    }
+
+    /// How many lanes have a copy of each stripe.
+    pub fn whole_lanes(&self) -> usize {
+        self.whole_lanes
+    }
+
+    pub fn is_lane_whole(&self, rank: Rank) -> bool {
+        let lane = self.lanes.get(rank.index());
+        lane.is_some_and(|(total, all)| !all.is_empty() && total.stripes as usize == all.len())
     }
 
     pub fn has_single_copy(&self) -> bool {

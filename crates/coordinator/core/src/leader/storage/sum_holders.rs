@@ -45,7 +45,10 @@ impl SumHolders {
                 }
             }
             SumReport::Failing(until) => drop(self.failing_until.insert(host, until)),
-            SumReport::Writing(_) | SumReport::NotWritten(..) | SumReport::Unreadable { .. } => {}
+            SumReport::Writing(_)
+            | SumReport::Keeping(_)
+            | SumReport::NotWritten(..)
+            | SumReport::Unreadable { .. } => {}
         }
     }
 

@@ -3,15 +3,25 @@
 //! A commit waits for its own step's sum, or, if that trails, for the sum of the step before. So do a
 //! script that is about to evaluate, and the end of the run. Each waits `sum_write_s` for two copies of
 //! every stripe, and [`Timeouts::FIRST_COPY_WAIT`] more for a disk that is still writing the only one.
-//! By default it is the next commit that waits for the second copy. `failed_disks` goes on from there.
+//! `failed_disks` goes on from there.
+//!
+//! By default a commit waits only for the first copy of each stripe, whichever disk is faster, and
+//! `second_copies` has the rule for the others. Hosts then vote while their disks are at work, so a vote says
+//! nothing of a sync. Only reports of written files count.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use spareline_protocol::{
     Generation, HostId, Now, Step, SumFile, SumHandling, SumReport, Timeouts,
 };
 
-use super::stripes::Stripes;
+use super::{
+    second_copies::{DiskDebts, few},
+    stripes::Stripes,
+};
 use crate::{
     leader::View,
     run_state::{RunState, TrailingSum, WrittenSum},
@@ -33,6 +43,9 @@ pub(crate) struct SumWrites {
     /// The rounds whose sums the log does not list yet, and that of the last step.
     written: BTreeMap<RoundId, Stripes>,
     writing: BTreeMap<(HostId, Step), LateFile>,
+    /// See [`SumReport::Keeping`].
+    keeping: BTreeMap<HostId, SumFile>,
+    pub(super) debts: DiskDebts,
     /// The sum that trails, and when this leader first saw it do so.
     trailing_since: Option<(RoundId, Now)>,
     /// The hosts whose scripts wait for the sum of a step.
@@ -51,6 +64,9 @@ impl SumWrites {
                 };
                 if !self.writing.is_empty() {
                     self.writing.extract_if(of_host, is_done).count();
+                }
+                if self.keeping.get(&host) == Some(&file) {
+                    self.keeping.remove(&host);
                 }
                 let is_stripe =
                     file.stripe.index < file.stripe.of && file.stripe.of <= run_state.groups_max();
@@ -99,7 +115,11 @@ impl SumWrites {
                 let late = LateFile { file, awaited_until, has_progressed: false };
                 self.writing.insert((host, file.step), late);
             }
-            SumReport::NotWritten(step, _) => drop(self.writing.remove(&(host, step))),
+            SumReport::Keeping(file) => drop(self.keeping.insert(host, file)),
+            SumReport::NotWritten(step, _) => {
+                self.writing.remove(&(host, step));
+                self.keeping.extract_if(host..=host, |_, it| it.step == step).count();
+            }
             SumReport::Inventory { .. } | SumReport::Unreadable { .. } | SumReport::Failing(_) => {}
         }
     }
@@ -111,14 +131,14 @@ impl SumWrites {
             self.trailing_since = trailing.map(|round| (round, view.now));
         }
         self.writing.retain(|&(_, step), _| step.next() >= view.run_state.committed());
+        self.keeping.retain(|_, file| file.step >= view.run_state.committed());
     }
 
     /// The sum that trails, if at that time a host may be writing it that has not had to say so.
     fn fresh(&self, view: View, at: Now) -> Option<TrailingSum> {
         let trailing = view.run_state.stored_sums().trailing()?;
         let since = self.trailing_since.filter(|it| it.0 == trailing.round());
-        let reported_within = view.timeouts().sum_write + view.run_state.spec().heartbeat() * 2;
-        (at < since.map_or(view.now, |it| it.1) + reported_within).then_some(trailing)
+        (at < since.map_or(view.now, |it| it.1) + reported_within(view)).then_some(trailing)
     }
 
     /// Whether every stripe of the sum has two copies, or one if a single group has made it.
@@ -148,14 +168,33 @@ impl SumWrites {
         self.awaited_writer(view, view.run_state.stored_sums().trailing()?.round(), at)
     }
 
-    /// A host that still owes the last step's second copy. It would otherwise fall behind, and be skipped.
-    fn awaited_for_second_copy(&self, view: View, at: Now) -> Option<HostId> {
+    /// The hosts that still owe a further copy of the last step's sum, and would be waited for at that time.
+    /// One that owes both its own and a kept one comes twice.
+    fn behind(&self, view: View, at: Now) -> impl Iterator<Item = HostId> {
+        let run_state = view.run_state;
         let is_early = at < view.timing().step_began_at + view.timeouts().sum_write;
-        self.writing.iter().take_while(|_| is_early).find_map(|(&(host, step), late)| {
-            let copies = self.written.get(&round_of(late.file))?.get(late.file)?;
-            (step == view.run_state.position() && !copies.has_second && view.is_alive(host))
+        let own = self.writing.iter().map(|(&(host, _), late)| (host, late.file));
+        let all = own.chain(self.keeping.iter().map(|(&host, &file)| (host, file)));
+        all.take_while(move |_| is_early).filter_map(move |(host, file)| {
+            let slot = run_state.assignments().host(host).slot();
+            let is_passed_over = self.debts.is_overdrawn(view, host)
+                || slot.is_some_and(|it| run_state.stored_sums().failed_disks().contains(it));
+            (file.step == run_state.position() && view.is_alive(host) && !is_passed_over)
                 .then_some(host)
         })
+    }
+
+    /// Whether a lane lacks a first copy, which a host may be writing that has not had to say so yet. In a
+    /// lane with a failed disk, the hosts say so before they vote.
+    fn awaits_unnamed_writers(&self, view: View) -> bool {
+        let run_state = view.run_state;
+        let stripes = self.written.get(&in_flight(run_state));
+        let is_whole = |rank| stripes.is_some_and(|it| it.is_lane_whole(rank));
+        let named = run_state.stored_sums().failed_disks().ranks().filter(|&it| !is_whole(it));
+        run_state.sum_handling() == SumHandling::StoreFirstCopy
+            && view.now < view.votes().completed_at.unwrap_or(view.now) + reported_within(view)
+            && stripes.map_or(0, Stripes::whole_lanes) + named.count()
+                < run_state.spec().hosts_per_group as usize
     }
 
     /// Whether every stripe of the round in flight is on a disk.
@@ -179,13 +218,30 @@ impl SumWrites {
         match view.run_state.sum_handling() {
             SumHandling::StoreBehind => self.awaited_for_trailing(view, at),
             SumHandling::StoreFirstCopy => {
-                self.awaited_writer(view, round, at).or(self.awaited_for_second_copy(view, at))
+                self.awaited_writer(view, round, at).or_else(|| self.behind(view, at).next())
             }
             SumHandling::Store if view.run_state.sought_sum().is_none() => {
                 self.awaited_for_trailing(view, at).or(self.awaited_writer(view, round, at))
             }
             _ => self.awaited_writer(view, round, at),
         }
+    }
+
+    /// Whether the commit would still wait for any disk at that time.
+    /// A sync that is not overdue may end at any moment, so its end is not guessed.
+    pub fn awaits_disks(&self, view: View, at: Now) -> bool {
+        self.awaits_unnamed_writers(view) || self.awaited_disk(view, at).is_some()
+    }
+
+    /// Charges the disks that are behind, while the commit waits for nothing else of its sum. Call this
+    /// whenever that may have changed.
+    pub fn observe_wait(&mut self, view: View) {
+        let is_only_wait = view.run_state.sum_handling() == SumHandling::StoreFirstCopy
+            && view.votes().is_complete()
+            && self.is_stored(view.run_state);
+        let most = if is_only_wait { few(view) + 1 } else { 0 };
+        let behind = BTreeSet::from_iter(self.behind(view, view.now).take(2 * most));
+        self.debts.observe(view, Vec::from_iter(behind));
     }
 
     /// Whether the round in flight must not commit yet, although every participant has voted.
@@ -196,8 +252,7 @@ impl SumWrites {
                 && it.generation != view.run_state.generation()
                 && self.written.get(&it.round()).is_none_or(|it| !it.is_whole())
         };
-        self.awaited_disk(view, view.now).is_some()
-            || self.fresh(view, view.now).is_some_and(is_unreported)
+        self.awaits_disks(view, view.now) || self.fresh(view, view.now).is_some_and(is_unreported)
     }
 
     /// The committed step whose sum the log does not list, while it may yet come to.
@@ -244,6 +299,11 @@ impl SumWrites {
         let pending = self.scripts.first_key_value().and_then(|_| self.pending(view));
         self.scripts.extract_if(.., |_, step| Some(*step) != pending).collect()
     }
+}
+
+/// A host that is still writing this long after it had the sum has said so.
+fn reported_within(view: View) -> Duration {
+    view.timeouts().sum_write + view.run_state.spec().heartbeat() * 2
 }
 
 fn in_flight(run_state: &RunState) -> RoundId {

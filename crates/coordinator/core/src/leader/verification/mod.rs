@@ -91,7 +91,7 @@ impl Verification {
             && run_state.transfer().is_none_or(|it| !it.is_due);
         let pass = view.longest_pass();
         let would_queue = run_state.sum_handling() != SumHandling::StoreBehind
-            && cx.storage.sums.awaited_disk(view, view.now + pass).is_some();
+            && cx.storage.sums.writes.awaits_disks(view, view.now + pass);
         if !is_only_for_disk || would_queue {
             return None;
         }

@@ -1,0 +1,45 @@
+# Whichever disk is faster
+
+2027-01-10
+
+**The problem.** A commit needs one copy of each stripe of the gradient log, and two disks write each. But three waits still depended on one particular disk:
+
+1. A vote waited for its own disk for a quarter of the step, up to 1 s. With one disk whose sync took 250 ms, a commit took 258 ms in place of 10.
+2. The next commit waited for the second copy, for up to 1 s from the start of its step.
+3. A sender's next vote waited as long for its keeper's disk.
+
+The last two matter only if a step is shorter than the slow sync. They are back-pressure: a disk holds two unsynced files, and skips any further one.
+
+## The vote
+
+| Option | Result |
+|---|---|
+| Every late host says `Writing` before its vote | Not built. With syncs of several ms nearly every host is late, and the leader would keep three maps with an entry for each of them, between the last vote and the commit. |
+| **The leader waits until each lane has a first copy**, and hosts speak up only after `sum_write_s` | Chosen. The leader's test is one comparison of counts. In a lane with a failed disk nobody may be writing, so there hosts still speak up before they vote. |
+| The vote does not wait at all | It worked, but every report of a sync then needs a message of its own, even from a disk that takes 0.1 ms. |
+| **The vote waits 1 ms** | Chosen. That is what a later report lingers in a lead, which sends all that have come in that time in one message. |
+
+Without that millisecond, three simulated tests with fixed seeds failed, because more messages shift the random draws. We ran two of them on 200 seeds each.
+Undeclared noise cost a host in one seed, both before and after. A step committed after a change of leader amid a dispute in two seeds after, and in none before. That is too few to tell a cause from chance, and we did not trace them.
+
+A report of a sync used to wake the leader, and a wake that commits nothing scans the hosts. Now only the report that ends the wait does.
+
+## The later copies
+
+| Option | Result |
+|---|---|
+| Never wait for them | Not built. With short steps, each stall of a few steps would skip copies. Those steps are not durable, so the run would save a checkpoint every 20 steps. |
+| Queue more files | Not built. A file holds its step's sum in memory, and no queue helps a disk that stays slow. |
+| **Wait, but charge the disk** | Chosen. The time for which at most a quarter of the disks hold up commits is their debt, and a tenth of all time is forgiven. At `sum_write_s` the disk loses its stripe, as a full one does. |
+
+A keeper now releases its sender when it is ready to vote, and tells the leader that it is behind. So the leader has both waits, and can tell one slow disk from disks that are slow alike.
+
+The first version kept the old test of whether a stripe "has a second copy". The keeper's copy passed for that, although it is often on the sender's machine. So the slow disk was never waited for, never lost its stripe, and skipped seven files in ten, and the durable step moved only with checkpoints.
+
+## Results
+
+With PyTorch on four groups, steps of 1.25 s and paced disks, a commit waited 15 ms with sound disks and 18 ms with one sync of 250 ms. That is one run on a crowded machine. Three kills of all processes just after a commit redid no step.
+
+In the simulator, one disk with syncs of 250 ms adds under 5 ms to steps of 1 s and of 50 ms, with and without leads, and the durable step stays within two of the committed one.
+
+**What is left.** A run of two groups has no third disk for the stripe, so with short steps its steps become durable only with checkpoints. A keeper that is a spare does not vote, so its sender still waits for its disk.
