@@ -7,6 +7,7 @@ keeps this group's gradient, and the weights stay right. NCCL's own work is miss
 
 from weakref import WeakKeyDictionary
 
+from spareline._native import Allotment
 from spareline.gradients.reduction import BackendAllReduce, OrderedExchange, Reduction
 
 
@@ -40,9 +41,10 @@ def install(groups: int = 48) -> None:
 def _shadow_of(lone: Reduction, groups: int) -> Reduction:
     """It fills the lone group's buffer, and leaves there what that one's report needs."""
     kind = BackendAllReduce if isinstance(lone, BackendAllReduce) else OrderedExchange
-    shadow = kind(lone._settings, SilentLane(groups), range(groups), lone._on_slice)
+    allotment = Allotment(groups, range(groups))
+    shadow = kind(lone._settings, SilentLane(groups), allotment, lone._on_slice)
     own = lone._passes
-    passes = shadow._open_passes = type(own)(lone._settings, own.flat, 0, groups, groups)
+    passes = shadow._open_passes = type(own)(lone._settings, own.flat, 0, allotment)
     own.hashes, own.squares = passes.hashes, passes.squares
     shadow._sent, shadow.progress = lone._sent, lone.progress
     return shadow

@@ -1,5 +1,6 @@
 """Hosts in network namespaces, joined by a bridge over links that `tc` caps in both directions."""
 
+import json
 import os
 import shutil
 import signal
@@ -64,16 +65,32 @@ def inside(host: str) -> list[str]:
 
 
 @contextmanager
-def network(groups: int, ranks: int, gbit: float) -> Iterator[None]:
-    """The ranks of one group also have an uncapped link, which stands for NVLink."""
+def network(
+    groups: int, ranks: int, gbit: float, groups_per_pod: int = 0, uplink_gbit: float = 0
+) -> Iterator[None]:
+    """The ranks of one group also have an uncapped link, which stands for NVLink.
+
+    With `groups_per_pod`, so many consecutive groups share a bridge that has a capped uplink.
+    """
     hosts = {f"g{g}r{r}": (g, r) for g in range(groups) for r in range(ranks)}
     cap = f"root tbf rate {gbit}gbit burst 512kb latency 50ms"
     for bridge in ("capped", "fast"):
         _run(f"ip link add name {bridge} type bridge", f"ip link set dev {bridge} up")
     _run(f"ip address add {HUB}/16 dev capped")
+    pods = range(-(-groups // groups_per_pod) if groups_per_pod else 0)
+    for pod in pods:
+        _run(
+            f"ip link add name pod{pod} up type bridge",
+            f"ip link add up{pod} type veth peer name down{pod}",
+            f"ip link set dev up{pod} master pod{pod} up",
+            f"ip link set dev down{pod} master capped up",
+        )
+        for end in (f"up{pod}", f"down{pod}"):
+            _run(f"tc qdisc add dev {end} root tbf rate {uplink_gbit}gbit burst 512kb latency 50ms")
     for host, (group, rank) in hosts.items():
+        switch = f"pod{group // groups_per_pod}" if pods else "capped"
         _run(f"ip netns add {host}", f"ip -n {host} link set lo up")
-        for bridge, device in (("capped", "eth0"), ("fast", "eth1")):
+        for bridge, device in ((switch, "eth0"), ("fast", "eth1")):
             _run(
                 f"ip link add {host}{device} type veth peer name {device} netns {host}",
                 f"ip link set {host}{device} master {bridge} up",
@@ -90,7 +107,15 @@ def network(groups: int, ranks: int, gbit: float) -> Iterator[None]:
     finally:
         for host in hosts:
             _run(f"ip link del {host}eth0", f"ip link del {host}eth1", f"ip netns del {host}")
+        for pod in pods:
+            _run(f"ip link del dev up{pod}", f"ip link del dev pod{pod}")
         _run("ip link del dev capped", "ip link del dev fast")
+
+
+def uplink_bytes(pod: int) -> int:
+    """What has left the pod so far."""
+    shown = subprocess.check_output(["tc", "-s", "-j", "qdisc", "show", "dev", f"up{pod}"])
+    return json.loads(shown)[0]["bytes"]
 
 
 def _run(*commands: str) -> None:

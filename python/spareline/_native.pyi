@@ -150,12 +150,39 @@ class BuiltModel:
 
 _Members: TypeAlias = tuple[list[Peer], int]
 
+_Order: TypeAlias = list[int | _Order]
+
+@final
+class Stage:
+    held: tuple[int, int]
+    added: tuple[int, int]
+    width: int
+    turns: list[tuple[list[int], list[int]]]
+    order: _Order
+    shared: list[int]
+    gathered: list[int]
+
+@final
+class Allotment:
+    hosts: int
+    workers: list[int]
+    def __new__(
+        cls,
+        hosts: int,
+        workers: Sequence[int],
+        zones: Sequence[str] | None = None,
+        gradient_zones: Sequence[str] | None = None,
+    ) -> Allotment: ...
+    def stages(self, rank: int, floats: int) -> list[Stage]: ...
+    def floats_max(self, room_floats: int) -> int: ...
+
 @final
 class Roster:
     round: tuple[int, int, int]
     participants: _Members | None
     lane: _Members | None
     workers: list[int]
+    allotment: Allotment
     own_groups: list[int]
     computed_by: dict[int, Peer]
     is_ordered: bool
@@ -173,6 +200,7 @@ class Roster:
         is_ordered: bool = True,
         connected_in: int | None = None,
         stripe: Sequence[int] | None = None,
+        allotment: Allotment | None = None,
     ) -> Roster: ...
 
 @final
@@ -344,6 +372,7 @@ class Options:
         coordinators: Sequence[str],
         name: str,
         domain: str,
+        zone: str,
         machine: str,
         machine_hosts: str | None,
         dir: PathLike[str],

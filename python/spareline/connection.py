@@ -57,6 +57,7 @@ class Connection:
             coordinators=[it.strip() for it in required("COORDINATORS").split(",")],
             name=host_name(),
             domain=setting("DOMAIN") or socket.gethostname(),
+            zone=setting("ZONE") or "",
             machine=setting("MACHINE") or socket.gethostname(),
             machine_hosts=setting("MACHINE_HOSTS"),
             dir=host_folder(),

@@ -22,7 +22,10 @@ parser.add_argument("--device", default="cpu")
 parser.add_argument("--bad", type=int, help="the sample that gives NaNs")
 parser.add_argument("--fatal", type=int, help="the sample that ends its process")
 parser.add_argument("--divide-by", type=int, help="in place of the number of samples")
+parser.add_argument("--zones", help="those of the hosts h0, h1 and so on, with commas")
 args = parser.parse_args()
+if args.zones:
+    os.environ["SPARELINE_ZONE"] = args.zones.split(",")[int(os.environ["SPARELINE_NAME"][1:])]
 
 SAMPLES, ROWS, RAMP = 99_991, 2, {0: 3, 6: 4}
 points = torch.randn(SAMPLES, 8, generator=torch.Generator().manual_seed(1))

@@ -22,7 +22,7 @@ from torch import nn
 
 from conftest import NEEDS_GPU
 from spareline import RestartRequired, timeouts
-from spareline._native import BadInputError, Bytes, Done, Peer, Roster, Sum
+from spareline._native import Allotment, BadInputError, Bytes, Done, Peer, Roster, Sum
 from spareline.gradients import bucketing, probe, transfer
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.lane import Lane as Collectives
@@ -105,6 +105,9 @@ class Lane:
         self.step, self.generation, self.is_ordered = 1, 0, True
         self.connected_in: int | None = None
         self.stripe: list[int] | None = None
+        #: The zone of each host, and that of each group's gradient.
+        self.zones: list[str] | None = None
+        self.gradient_zones: list[str] | None = None
         self._peer, self._wire_dtype = peer, wire_dtype
 
     def announce(self, workers: list[int] | None = None) -> list[Roster]:
@@ -115,7 +118,8 @@ class Lane:
             own = [group for group, worker in enumerate(workers) if worker == rank]
             members = [self._peer] * size, rank
             round = 0, self.generation, self.step
-            options = self.is_ordered, self.connected_in, self.stripe
+            allotment = Allotment(size, workers, self.zones, self.gradient_zones)
+            options = self.is_ordered, self.connected_in, self.stripe, allotment
             rosters.append(Roster(round, members, members, workers, own, *options))
             host.sends.clear()
             host.rosters.put(rosters[-1])
@@ -161,7 +165,17 @@ class Lane:
             return None
         zeros = torch.zeros_like(next(each for each in gradients if each is not None))
         sent = [(zeros if g is None else g).to(self._wire_dtype).float() for g in gradients]
-        return (reduce(torch.add, sent) / len(sent)).to(self._wire_dtype).float()
+        paths = [zone.split("/") for zone in self.gradient_zones or [""] * len(sent)]
+        total = add_by_zone(list(zip(paths, sent, strict=True)))
+        return (total / len(sent)).to(self._wire_dtype).float()
+
+
+def add_by_zone(terms: list[tuple[list[str], torch.Tensor]]) -> torch.Tensor:
+    if not any(path for path, _ in terms):
+        return reduce(torch.add, [term for _, term in terms])
+    names = sorted({path[0] for path, _ in terms})
+    zones = [[(path[1:], term) for path, term in terms if path[0] == name] for name in names]
+    return reduce(torch.add, map(add_by_zone, zones))
 
 
 def bits(tensor: torch.Tensor | None) -> bytes | None:
@@ -220,6 +234,34 @@ def test_gradients_are_added_in_ascending_order(lane_of, hosts, workers, wire_dt
     lane = lane_of(hosts, wire_dtype=wire_dtype)
     for _ in range(3):
         lane.run_step(workers=workers)
+
+
+#: The zone of each host, and for each gradient the rank that computes it and its zone.
+ZONED = {
+    "two pods": ("a a b b", [2, 0, 3, 1], "b a b a"),
+    "uneven pods": ("a b b b", [1, 2, 0, 3], "b b a b"),
+    "pods in sites": ("e/1 e/1 e/2 w/1", [3, 0, 2, 1], "w/1 e/1 e/2 e/1"),
+    "a pod on trial": ("a a b c", [0, 1, 3], "a a c"),
+    "stand-ins": ("a a b", [0, 2, 1, 0, 2, 0], "a b a b b a"),
+    "a lost pod": ("a a b", [0, 2, 1, 0, 2, 1], "a b a c c b"),
+    "a lone host": ("a", [0, 0, 0, 0], "b a b a"),
+}
+
+
+def in_zones(lane_of, shape: str, **options) -> tuple[Lane, list[int]]:
+    zones, workers, gradient_zones = ZONED[shape]
+    lane = lane_of(len(zones.split()), **options)
+    lane.zones, lane.gradient_zones = zones.split(), gradient_zones.split()
+    return lane, workers
+
+
+@pytest.mark.parametrize("wire_dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("shape", ZONED)
+def test_gradients_are_added_zone_by_zone_whoever_computes_them(lane_of, shape, wire_dtype, caplog):
+    lane, workers = in_zones(lane_of, shape, wire_dtype=wire_dtype)
+    for _ in range(2):
+        lane.run_step(workers=workers)
+    assert "damaged" not in caplog.text
 
 
 def test_a_replay_whose_blocks_do_not_fit_at_once_gives_the_same_sum(lane_of, monkeypatch):
@@ -465,6 +507,31 @@ def test_any_bit_that_flips_in_a_block_is_sent_again(lane_of, workers, wire_dtyp
         with monkeypatch.context() as patch:
             flip_in_calls(patch, "all_to_all", [call], bit)
             lane.run_step(workers=workers)
+
+
+@pytest.mark.parametrize("wire_dtype", [torch.float32, torch.bfloat16])
+def test_any_bit_that_flips_in_any_stage_is_sent_again(lane_of, wire_dtype, monkeypatch, caplog):
+    monkeypatch.setattr(bucketing, "_BUCKET_FLOATS_MIN", 1 << 20)
+    lane, workers = in_zones(lane_of, "pods in sites", wire_dtype=wire_dtype)
+    for call in range(6):
+        with monkeypatch.context() as patch:
+            flip_in_calls(patch, "all_to_all", [call], 0)
+            lane.run_step(workers=workers)
+    assert caplog.text.count("damaged") == 6 * 4
+
+
+@pytest.mark.parametrize("method", ["add", "pass_on", "note_received"])
+def test_any_bit_that_flips_between_two_stages_is_sent_again(lane_of, method, monkeypatch, caplog):
+    flips = [1]
+
+    def flip(passes, blocks, *_):
+        if passes._rank == 1 and flips:
+            blocks.view(torch.int32)[5].bitwise_xor_(flips.pop())
+
+    before_each(monkeypatch, method, flip)
+    lane, workers = in_zones(lane_of, "two pods")
+    lane.run_step(workers=workers)
+    assert "damaged" in caplog.text
 
 
 def before_each(monkeypatch, method: str, act) -> None:

@@ -8,6 +8,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 from conftest import NEEDS_GPU
+from spareline._native import Allotment
 from spareline.gradients import bucketing
 from spareline.gradients.fingerprint import inspect
 from spareline.gradients.gradient import Offer
@@ -59,7 +60,7 @@ def cost_of(kind, groups: int, monkeypatch, *, is_sharded: bool = False) -> tupl
     cut = bucketing.Bucketing(tensors)
     settings = Settings(cut, SumBuffer(cut, device), measured=range(len(tensors) * is_sharded))
     lane = Mock(rank=0, size=groups, is_on_stream=True)
-    reduction = kind(settings, lane, range(groups), stripe=[])
+    reduction = kind(settings, lane, Allotment(groups, range(groups)), stripe=[])
     offers = [Offer([tensors[each] for each in bucket.members], None) for bucket in cut.buckets]
     monkeypatch.setattr(device_digest, "hash_each", meter.hash_each)
     with meter:

@@ -89,6 +89,7 @@ impl ShortCommit {
             absences: Vec::new(),
             skips: Vec::new(),
             dealt: Vec::new(),
+            zones: Default::default(),
             ..round.clone()
         };
         let StepRecord { norm_squared, main_group, size, .. } = *record;
@@ -104,7 +105,8 @@ impl ShortCommit {
         if (next.restore, next.generation, next.step) != (restore, generation, step.next()) {
             return None;
         }
-        let Round { participants, groups, absences, skips, mut dealt, sum, .. } = former.clone();
+        let Round { participants, groups, absences, skips, mut dealt, sum, zones, .. } =
+            former.clone();
         dealt.iter_mut().for_each(|it| it.position = it.position.wrapping_add(it.groups.into()));
         let record = StepRecord {
             restore,
@@ -118,6 +120,6 @@ impl ShortCommit {
             main_group,
             size,
         };
-        Some((record, Round { participants, groups, absences, skips, dealt, ..next }))
+        Some((record, Round { participants, groups, absences, skips, dealt, zones, ..next }))
     }
 }

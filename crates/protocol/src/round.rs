@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, FailedDisks, Generation, GroupId, GroupSet, Owed, RestoreId, Step, SumHandling,
-    Transfer,
+    Transfer, Zones,
 };
 
 /// One attempt at one step.
@@ -65,6 +65,11 @@ pub struct Round {
     pub has_lacked_disk: bool,
     /// Whether the backend's all-reduce may add the gradients, in an order of its own.
     pub uses_backend: bool,
+    /// The zones in which the participants add up their gradients first. They change only with
+    /// `connected_in`.
+    pub zones: Zones,
+    /// In a replay, the zones that the step had if those were others. They set the order of addition.
+    pub earlier_zones: Option<Zones>,
     /// Hosts may delete the stored sums of the steps up to this one.
     pub sums_retired: Step,
     /// In a replay, the round of the last committed step, if the log lists no sum of it. Hosts check,

@@ -5,7 +5,7 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `bucketing`, which gives each gradient its place in a flat buffer, and cuts that into buckets.
 - `schedule`, which learns when each bucket is ready, so that a lane can agree on when it leaves.
 - `rounds`, which follows the leader, and aborts whatever waits for a round that has ended.
-- `reduction`, the collectives of one round, which ends with a `report`.
+- `reduction`, the collectives of one round, which go by its `Allotment` and end with a `report`.
 - `passes`, the arithmetic between those.
 - `norms`, by which a CPU clips the sum.
 - `checksums`, which find a bit that has flipped on the way.

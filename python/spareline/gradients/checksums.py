@@ -1,9 +1,10 @@
 """Finds bits that flip while gradients are exchanged. `torch.distributed` has no checksum.
 
-The blocks of the ordered exchange are compared exactly, as integers, between the two ends of each
-path. The result of the backend's all-reduce counts as a block that every host has sent to every
-other, so it must be the same on all of them. An addition rounds, so a slice's average is compared
-with its parts only up to the most that rounding could explain. `passes` takes these figures.
+The blocks of each stage of the ordered exchange are compared exactly, as integers, between the two
+ends of each path. The result of the backend's all-reduce counts as a block that every host has sent
+to every other, so it must be the same on all of them. An addition rounds, so a slice's average is
+compared with its parts only up to the most that rounding could explain. `passes` takes these
+figures.
 """
 
 from typing import NamedTuple

@@ -8,13 +8,16 @@ method. Both give the same average, norm, hashes and checksums.
 
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cache, cached_property, partial
+from itertools import groupby
+from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor
 
 from spareline import _native, torch_compat
+from spareline._native import Allotment, Stage
 from spareline.gradients.bucketing import ROW_FLOATS, Bucketing, Slice
 from spareline.gradients.checksums import Checksums, of_words
 from spareline.gradients.fingerprint import fingerprint, sources_of
@@ -22,8 +25,6 @@ from spareline.gradients.gradient import Offer
 from spareline.gradients.sum_buffer import SumBuffer
 from spareline.tensors import to_device
 
-#: A block's length is a multiple of this. It then has whole words, and is aligned as NCCL likes.
-BLOCK_FLOATS_MIN = 8
 # A copy of this many in float64 still fits a large GPU's cache.
 _CONVERTED_FLOATS_MAX = 1 << 22
 
@@ -54,21 +55,17 @@ class Settings:
         ]
 
 
-def block_width(floats: int, hosts: int) -> int:
-    """Each host has one block of a slice. The last blocks may be shorter than this, or empty."""
-    return -(-floats // (hosts * BLOCK_FLOATS_MIN)) * BLOCK_FLOATS_MIN
-
-
 class Passes:
     """Those of one host in one round, over `flat`, which `SumBuffer.begin` has given."""
 
-    def __init__(
-        self, settings: Settings, flat: Tensor, rank: int, hosts: int, gradients: int
-    ) -> None:
+    def __init__(self, settings: Settings, flat: Tensor, rank: int, allotment: Allotment) -> None:
         self._settings, self._bucketing, self.flat = settings, settings.bucketing, flat
-        self._rank, self._hosts, self._gradients = rank, hosts, gradients
+        self._rank, self._hosts, self._gradients = rank, allotment.hosts, len(allotment.workers)
+        #: This host's part in the exchange of so many floats.
+        self.stages = cache(partial(allotment.stages, rank))
+        self.stage_count = len(self.stages(self._bucketing.slice_floats))
         self._floats = self._bucketing.gradients(flat)
-        self.checksums = Checksums(self._bucketing, hosts, flat.device, settings.wire_dtype)
+        self.checksums = Checksums(self._bucketing, self._hosts, flat.device, settings.wire_dtype)
         #: For a lone gradient, the fingerprint of each bucket's packed copy. That is right even if
         #: the loop raced the copy.
         self.hashes = flat.new_zeros(len(self._bucketing.buckets), dtype=torch.int64)
@@ -110,40 +107,43 @@ class Passes:
                     totals[:2].add_(torch.stack([_total(part), size.double()]).to(target.device))
             yield each, parts, into
 
-    def note_sent(self, blocks: Tensor) -> None:
-        """A copy from `pack` is about to leave, one block for each host."""
-        self._add_checksums(self.checksums.sent, blocks)
+    def note_sent(self, blocks: Tensor, lengths: Sequence[int]) -> None:
+        """A gradient from `pack`, or a partial sum, will leave in blocks of these lengths."""
+        _add_checksums(self.checksums.sent, blocks, lengths)
 
-    def average(self, of: Slice, scratch: Tensor, width: int, senders: Sequence[int]) -> None:
-        """Adds the blocks that have come, and puts a copy of their mean for each host in `scratch`.
+    def add(self, scratch: Tensor, stage: Stage) -> Tensor:
+        """The sum of the blocks that have come in this stage's turns."""
+        end = 0
+        for _, lengths in stage.turns:
+            blocks = scratch[end : (end := end + sum(lengths))]
+            _add_checksums(self.checksums.received, blocks, lengths)
+        return add_in_order(scratch[:end].view(-1, stage.width), stage.order, scratch.device)
 
-        `senders` has a rank for each gradient, in the order of addition. The blocks lie in
-        `scratch` in the order of their senders, first every rank's first one, and so on.
-        """
-        blocks = scratch[: len(senders) * width].view(len(senders), width)
-        checksums = of_words(blocks.view(torch.int64))
-        if list(senders) == list(range(self._hosts)):
-            self.checksums.received.add_(checksums)
-            order = None
-        else:
-            turns = [(senders[:nth].count(rank), rank) for nth, rank in enumerate(senders)]
-            places = {turn: place for place, turn in enumerate(sorted(turns))}
-            for (_, rank), place in places.items():
-                self.checksums.received[rank].add_(checksums[place])
-            order = [places[turn] for turn in turns]
-        mean = add_rows(blocks, order) / self._divisor
-        rounded = scratch[: self._hosts * width].view(self._hosts, width).copy_(mean)[0]
-        self.checksums.sent.add_(of_words(rounded.view(torch.int64)))
+    def average(self, of: Slice, scratch: Tensor, stage: Stage) -> None:
+        """Adds the last stage's blocks. Their mean then fills `scratch`, for the all-gather."""
+        mean, shared = self.add(scratch, stage) / self._divisor, stage.shared
+        copies = scratch.view(self._settings.wire_dtype)[: sum(shared)].view(-1, stage.width)
+        rounded = copies.copy_(mean)[0]
+        _add_checksums(self.checksums.sent, rounded, shared)
         self.checksums.totals[of.number, 2].add_(_total(rounded))
 
-    def note_received(self, blocks: Tensor) -> None:
-        """Every host's block of the average has come."""
-        self._add_checksums(self.checksums.received, blocks)
+    def pass_on(self, blocks: Tensor, scratch: Tensor, stage: Stage) -> None:
+        """Fills `scratch` with blocks of the average that have come, for this stage's all-gather.
+
+        Call `note_received` afterwards. A bit that flips here then shows in one of the checksums.
+        """
+        scratch[: sum(stage.shared)].view(-1, stage.width).copy_(blocks)
+        _add_checksums(self.checksums.sent, blocks, stage.shared)
+
+    def note_received(self, blocks: Tensor, lengths: Sequence[int]) -> None:
+        """Blocks of the average have come."""
+        _add_checksums(self.checksums.received, blocks, lengths)
 
     def average_alone(self, of: Slice, parts: Sequence[Tensor], into: Tensor) -> None:
         """As a lane would, for a host that has all gradients."""
         wire = self._settings.wire_dtype
-        torch.div(add_up([each.to(wire) for each in parts]), self._divisor, out=into)
+        (stage,), rounded = self.stages(len(into)), [each.to(wire) for each in parts]
+        torch.div(add_in_order(rounded, stage.order, into.device), self._divisor, out=into)
         self.checksums.totals[of.number, 2] = _total(into.copy_(into.to(wire)))
 
     def finish(self, of: Slice, average: Tensor) -> None:
@@ -163,10 +163,10 @@ class Passes:
         """In place of `note_sent` and all that follows it."""
         if not is_divided:
             result.div_(self._divisor)
-        checksum, width = of_words(result.view(torch.int64)), block_width(len(result), self._hosts)
+        checksum, own = of_words(result.view(torch.int64)), self.stages(len(result))[-1].added
         self.checksums.sent.add_(checksum)
         self.checksums.received.add_(checksum)
-        self.checksums.totals[of.number, 2] = _total(result[self._rank * width :][:width])
+        self.checksums.totals[of.number, 2] = _total(result[slice(*own)])
         if result.is_cpu:
             self.finish(of, result)
         elif spans := self._settings.measured_bytes[of.number]:
@@ -179,25 +179,15 @@ class Passes:
         # Given a number, CUDA would multiply by its inverse, which rounds differently.
         return self._floats.new_full((), self._gradients)
 
-    def _add_checksums(self, checksums: Tensor, blocks: Tensor) -> None:
-        words = blocks.view(torch.int64)
-        width = block_width(len(blocks), self._hosts) * blocks.itemsize // words.itemsize
-        whole = len(words) // width
-        checksums[:whole].add_(of_words(words[: whole * width].view(whole, width)))
-        if whole * width < len(words):
-            checksums[whole].add_(of_words(words[whole * width :]))
-
 
 class NativePasses(Passes):
-    """For float32 on a CPU, if no host has another group's gradient and no slice must be split.
+    """For float32 on a CPU, in one stage that adds the ranks' gradients in turn, in whole slices.
 
     Each call of PyTorch's would also hand Python's lock to the loop's thread, and take it back.
     """
 
-    def __init__(
-        self, settings: Settings, flat: Tensor, rank: int, hosts: int, gradients: int
-    ) -> None:
-        super().__init__(settings, flat, rank, hosts, gradients)
+    def __init__(self, settings: Settings, flat: Tensor, rank: int, allotment: Allotment) -> None:
+        super().__init__(settings, flat, rank, allotment)
         self._bytes, self._squares = flat.numpy(), self.squares.numpy()
         self._totals = self.checksums.totals.numpy()
         self._sent, self._received, self._hashes = (
@@ -225,14 +215,12 @@ class NativePasses(Passes):
             yield each, [into], into
         self._hashes[index] = hashed % 2**64
 
-    def note_sent(self, blocks: Tensor) -> None:
+    def note_sent(self, blocks: Tensor, lengths: Sequence[int]) -> None:
         self._sent[: len(self._packed)] += np.array(self._packed, np.uint64)
 
-    def average(self, of: Slice, scratch: Tensor, width: int, senders: Sequence[int]) -> None:
-        blocks, count = (
-            _memory(scratch)[: 4 * self._hosts * width].reshape(self._hosts, -1),
-            len(senders),
-        )
+    def average(self, of: Slice, scratch: Tensor, stage: Stage) -> None:
+        blocks = _memory(scratch)[: 4 * self._hosts * stage.width].reshape(self._hosts, -1)
+        count, senders = self._gradients, np.flatnonzero(stage.turns[0][1])
         received, sent, self._totals[of.number, 2] = _native.average_blocks(
             blocks[:count].ravel(), count
         )
@@ -240,7 +228,7 @@ class NativePasses(Passes):
         self._received[senders] += np.array(received, np.uint64)
         self._sent += np.uint64(sent)
 
-    def note_received(self, blocks: Tensor) -> None:
+    def note_received(self, blocks: Tensor, lengths: Sequence[int]) -> None:
         """`finish` takes these checksums in its pass."""
 
     def finish(self, of: Slice, average: Tensor) -> None:
@@ -251,9 +239,9 @@ class NativePasses(Passes):
         self._received[: len(received)] += np.array(received, np.uint64)
 
     def finish_all_reduce(self, of: Slice, result: Tensor, *, is_divided: bool) -> None:
-        width, divisor = self._block_bytes(of), 1 if is_divided else self._gradients
-        own_block = self._rank * width, (self._rank + 1) * width
-        checksums, self._totals[of.number, 2] = self._finish(of, divisor, own_block)
+        start, stop = self.stages(of.stop - of.start)[0].added
+        divisor = 1 if is_divided else self._gradients
+        checksums, self._totals[of.number, 2] = self._finish(of, divisor, (4 * start, 4 * stop))
         checksum = np.uint64(sum(checksums) % 2**64)
         self._sent += checksum
         self._received += checksum
@@ -269,7 +257,20 @@ class NativePasses(Passes):
         return self._bytes[4 * of.start : 4 * of.stop]
 
     def _block_bytes(self, of: Slice) -> int:
-        return 4 * block_width(of.stop - of.start, self._hosts)
+        return 4 * self.stages(of.stop - of.start)[0].gathered[0]
+
+
+def is_in_turn(order: list[Any]) -> bool:
+    """Whether this `Stage.order` adds the rows from the first to the last."""
+    return order == list(range(len(order)))
+
+
+def add_in_order(rows: Tensor | Sequence[Tensor], order: list[Any], device: torch.device) -> Tensor:
+    """As `add_up`, in this `Stage.order`."""
+    if isinstance(rows, Tensor) and list not in map(type, order):
+        return add_rows(rows, None if order == list(range(len(rows))) else order)
+    terms = [rows[it] if isinstance(it, int) else add_in_order(rows, it, device) for it in order]
+    return add_up([terms[0].to(device), *terms[1:]])
 
 
 def add_rows(rows: Tensor, order: Sequence[int] | None = None) -> Tensor:
@@ -293,6 +294,23 @@ def add_up(parts: Sequence[Tensor]) -> Tensor:
     for part in parts[1:]:
         total += part.to(total.device)
     return total
+
+
+def _add_checksums(checksums: Tensor, blocks: Tensor, lengths: Sequence[int]) -> None:
+    """Adds those of the blocks of these lengths, by rank. After its end, `blocks` begins again.
+
+    Neighbours of one length share a launch, so a larger lane takes no more of those.
+    """
+    rank = start = 0
+    for length, run in groupby(lengths):
+        end = rank + len(list(run))
+        while length and rank < end:
+            count = min(end - rank, (len(blocks) - start) // length)
+            words = blocks[start : start + count * length].view(torch.int64).view(count, -1)
+            ranks = end - rank if length == len(blocks) else count
+            checksums[rank : rank + ranks].add_(of_words(words))
+            rank, start = rank + ranks, (start + count * length) % len(blocks)
+        rank = end
 
 
 def _total(floats: Tensor) -> Tensor:

@@ -97,7 +97,7 @@ class Round:
         kind = OrderedExchange if is_ordered else BackendAllReduce
         # A cycle would leave the communicator to the garbage collector, perhaps in a forked loader.
         on_slice = partial(Round._on_slice, weakref.proxy(self))
-        self.reduction = kind(settings, lane, roster.workers, on_slice, roster.stripe)
+        self.reduction = kind(settings, lane, roster.allotment, on_slice, roster.stripe)
         self._buffer, self._worker, self._host = settings.buffer, worker, host
         #: Anything but a `PeerLostError` is a fault of this process, such as lack of memory.
         self._failure: Exception | None = None

@@ -105,6 +105,7 @@ impl World {
             name: last_seen.name.clone(),
             domain: format!("rack{domain:04}"),
             machine: format!("node{:05}", h / (per_domain - size)),
+            zone: String::new(),
             machine_hosts: per_domain - size,
             run_name: None,
             peer: Peer { incarnation: self.incarnation(h), address, trainer_port: 45_000 },

@@ -62,6 +62,10 @@ pub struct Args {
     /// What fails together with this machine, such as its rack [default: the machine]
     #[arg(long, env = "SPARELINE_DOMAIN")]
     domain: Option<String>,
+    /// What shares a narrow uplink with this machine, such as west/pod3. Groups add up their
+    /// gradients within each zone first
+    #[arg(long, env = "SPARELINE_ZONE", value_name = "PATH")]
+    zone: Option<String>,
     /// A folder on a local disk, for the hosts' checkpoint shards
     #[arg(long, env = "SPARELINE_DIR", value_name = "DIR")]
     dir: PathBuf,
@@ -92,6 +96,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     let (variable, launched_at) = launch_time();
+    spareline_protocol::check_zone(args.zone.as_deref().unwrap_or_default())?;
     if !args.no_python {
         args.program.check()?;
     }
@@ -381,6 +386,7 @@ impl Args {
         if is_on_loopback && env::var_os("SPARELINE_ADVERTISE").is_none() {
             more.extend(loopback_interfaces());
         }
+        more.extend(self.zone.as_ref().map(|it| ("SPARELINE_ZONE".into(), it.into())));
         more.push((HISTORY_LIMIT.into(), self.history_mib.to_string().into()));
         more.push(("SPARELINE_MACHINE_HOSTS".into(), self.hosts.to_string().into()));
         Ok(Script {

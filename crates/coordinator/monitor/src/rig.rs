@@ -46,6 +46,7 @@ impl Rig {
             name: format!("h{n}"),
             domain: format!("d{}", domain(n)),
             machine: format!("m{n}"),
+            zone: String::new(),
             machine_hosts: 1,
             run_name: None,
             peer: Peer {

@@ -12,8 +12,9 @@
 //!
 //! 1. The leader announces a round: a step, a generation, and the groups that take part (`view`).
 //! 2. The trainer runs the forward and backward pass (`trainer`).
-//! 3. The hosts of the lane all-reduce their gradients (`step`). PyTorch does that itself, and
-//!    begins during the backward pass. The sum is *staged*: it is kept, but not applied.
+//! 3. The hosts of the lane all-reduce their gradients (`step`). PyTorch does that itself, by the
+//!    round's `allotment`, and begins during the backward pass. The sum is *staged*: it is kept,
+//!    but not applied.
 //! 4. The host writes its part of the sum to its disk (`stored_sums`), and votes.
 //! 5. The leader commits the step to the Raft log. Only now does the host apply the sum (`slice`).
 //!
@@ -36,6 +37,7 @@
 //! Start reading at `io` and `task`, which are the interface, and then at `Host::advance`.
 
 mod activity;
+mod allotment;
 mod backpressure;
 mod blocks;
 mod control;
@@ -61,6 +63,7 @@ mod transfer;
 mod view;
 
 pub use self::{
+    allotment::{Allotment, Order, Stage},
     blocks::Blocks,
     control::{BallotBox, Section},
     io::*,

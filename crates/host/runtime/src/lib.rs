@@ -39,7 +39,8 @@ pub use options::Options;
 pub use progress::Progress;
 pub use snapshotter::Snapshotter;
 pub use spareline_host_core::{
-    Done, GroupMembers, Layout, Purpose, Reduced, Roster, ScriptPhase, StepRole, Sum, Task,
+    Allotment, Done, GroupMembers, Layout, Order, Purpose, Reduced, Roster, ScriptPhase, Stage,
+    StepRole, Sum, Task,
 };
 pub use summary::summarize;
 pub use task_queue::{Cancel, Next, Rosters, RunResult};

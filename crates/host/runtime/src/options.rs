@@ -23,6 +23,8 @@ pub struct Options {
     pub name: String,
     /// The failure domain that the machine is in.
     pub domain: String,
+    /// What shares a narrow uplink with the machine, such as `west/pod3`, or the empty string.
+    pub zone: String,
     /// The name of the machine that the host runs on.
     pub machine: String,
     /// How many hosts the launcher starts on that machine, if it has said so.
@@ -73,6 +75,7 @@ impl Options {
                 return Err(Refusal::new(cause, "use letters, digits, `-`, `_` and `.`"));
             }
         }
+        spareline_protocol::check_zone(&self.zone)?;
         if self.coordinators.is_empty() {
             return Err(Refusal::new("no coordinators are given", "give each as HOST:PORT"));
         }

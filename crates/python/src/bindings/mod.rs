@@ -1,4 +1,5 @@
 mod adam;
+mod allotment;
 mod digests;
 mod environment;
 mod errors;
@@ -41,6 +42,7 @@ mod _native {
     #[pymodule_export]
     use super::{
         adam::Adam,
+        allotment::{Allotment, Stage},
         digests::{Sweep, Words},
         environment::reserve_variable,
         errors::{BadInputError, InternalError, RunHaltedError, SparelineError, UnavailableError},

@@ -6,7 +6,7 @@ use pyo3::prelude::*;
 use spareline_host as host;
 use spareline_protocol::{self as protocol, GroupId};
 
-use super::peer::Peer;
+use super::{allotment::Allotment, peer::Peer};
 
 /// Who exchanges gradients in one round.
 #[pyclass(frozen, get_all, from_py_object, module = "spareline._native")]
@@ -19,8 +19,9 @@ pub struct Roster {
     /// The hosts that the next generation is expected to have, if this host is one of them. They are
     /// the participants and the receivers of a transfer, or without one all hosts of the lane.
     lane: Option<Members>,
-    /// For each gradient of the sum, in the order of addition, the rank that computes it.
+    /// For each gradient of the sum, in ascending order of group, the rank that computes it.
     workers: Vec<usize>,
+    allotment: Allotment,
     /// The groups whose gradients this host computes, in that order.
     own_groups: Vec<u32>,
     /// For each group whose batch is in the sum, the host of the lane that computes it.
@@ -37,7 +38,7 @@ pub struct Roster {
     stripe: Option<Vec<usize>>,
 }
 
-/// Hosts in ascending order of group, and this host's rank among them.
+/// Hosts by zone and then in ascending order of group, and this host's rank among them.
 type Members = (Vec<Peer>, usize);
 
 impl Roster {
@@ -48,21 +49,23 @@ impl Roster {
             Some((peers.into_iter().map(Peer::from).collect(), rank))
         };
         let peer = |group: GroupId| *lane.get(group.index())?;
-        let rank = |group| round.participants.iter().position(|listed| listed == group);
+        let (ranks, allotment) = (host::Allotment::ranks(round), host::Allotment::of(round));
         let own_parts = round.parts().filter(|&(_, worker)| Some(worker) == *own_group);
         let is_receiver = |group| round.transfer.as_ref().is_some_and(|it| it.to.contains(group));
         let is_next = |&group: &GroupId| match round.transfer {
             Some(_) => round.participants.contains(group) || is_receiver(group),
             None => peer(group).is_some(),
         };
-        let next = || (0..lane.len() as u32).map(GroupId).filter(is_next);
+        let next = round.zones.sorted((0..lane.len() as u32).map(GroupId).filter(is_next));
+        let next = || next.iter().copied();
         let receivers = next().enumerate().filter(|&(_, group)| is_receiver(group));
         Self {
             round: (round.restore.0, round.generation.0, round.step.0),
             participants: own_group
-                .and_then(|_| members(round.participants.iter().map(peer).collect::<Option<_>>()?)),
+                .and_then(|_| members(ranks.into_iter().map(peer).collect::<Option<_>>()?)),
             lane: next().map(peer).collect::<Option<_>>().and_then(members),
-            workers: round.parts().filter_map(|(_, worker)| rank(worker)).collect(),
+            workers: allotment.workers().to_vec(),
+            allotment: Allotment(allotment),
             own_groups: own_parts.map(|(part, _)| part.group.0).collect(),
             computed_by: round
                 .parts()
@@ -80,7 +83,7 @@ impl Roster {
 #[pymethods]
 impl Roster {
     #[new]
-    #[pyo3(signature = (round, participants, lane, workers, own_groups, is_ordered = true, connected_in = None, stripe = None))]
+    #[pyo3(signature = (round, participants, lane, workers, own_groups, is_ordered = true, connected_in = None, stripe = None, allotment = None))]
     #[expect(clippy::too_many_arguments)]
     fn from_fields(
         round: (u64, u64, u64),
@@ -91,14 +94,19 @@ impl Roster {
         is_ordered: bool,
         connected_in: Option<u64>,
         stripe: Option<Vec<usize>>,
-    ) -> Self {
+        allotment: Option<Allotment>,
+    ) -> PyResult<Self> {
+        let hosts = participants.as_ref().map_or(0, |(peers, _)| peers.len());
+        let allotment =
+            allotment.map_or_else(|| Allotment::new(hosts, workers.clone(), None, None), Ok)?;
         let connected_in = connected_in.unwrap_or(round.1);
         let (next_generation, receivers) = (round.1 + 1, BTreeMap::new());
-        Self {
+        Ok(Self {
             round,
             participants,
             lane,
             workers,
+            allotment,
             own_groups,
             computed_by: BTreeMap::new(),
             is_ordered,
@@ -106,6 +114,6 @@ impl Roster {
             next_generation,
             receivers,
             stripe,
-        }
+        })
     }
 }

@@ -29,6 +29,7 @@ impl HostConfig {
         Identity {
             name: self.name.clone(),
             machine: self.machine.clone(),
+            zone: String::new(),
             machine_hosts: self.machine_hosts,
             domain: self.domain.clone(),
             run_name: None,

@@ -46,6 +46,7 @@ impl World {
             name: host.name.clone(),
             domain: format!("d{}", if self.shape.names_one_domain { 0 } else { host.domain }),
             machine: format!("d{}m{}", host.domain, host.chassis),
+            zone: String::new(),
             machine_hosts: self.shape.machine_size,
             run_name: None,
             peer,

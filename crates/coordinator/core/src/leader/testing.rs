@@ -26,6 +26,7 @@ pub fn identity(n: usize) -> Identity {
         name: format!("h{n}"),
         domain: "d".into(),
         machine: format!("m{n}"),
+        zone: String::new(),
         machine_hosts: 1,
         run_name: None,
         peer: Peer {

@@ -73,6 +73,7 @@ fn hello(last_seen: LastSeen, is_new_process: bool) -> Event {
         name: last_seen.name.clone(),
         domain: "d0".into(),
         machine: "m0".into(),
+        zone: String::new(),
         machine_hosts: 1,
         run_name: None,
         peer: Peer { incarnation, address: ([127, 0, 0, 1], 1).into(), trainer_port: 0 },

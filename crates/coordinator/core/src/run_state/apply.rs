@@ -22,13 +22,16 @@ impl RunState {
     pub fn apply(&mut self, log_id: LogId, entry: Entry) -> Vec<Change> {
         assert!(log_id.index > self.log_id.index, "entries are applied once, in order");
         self.log_id = log_id;
-        let was_idle = self.is_idle();
+        let (was_idle, connected_in) = (self.is_idle(), self.connected_in);
         let mut changes = self.changes_of(entry);
         self.follow_for_rollbacks(&changes);
         self.update_catch_up();
         self.pause_for_withheld(&mut changes);
         self.annals.follow(&changes, &self.steps, &self.faults);
         self.update_deal();
+        if self.connected_in != connected_in {
+            self.update_zones();
+        }
         self.note_lost_owner();
         if self.is_idle() != was_idle {
             // It follows its cause, and explains what comes after that.

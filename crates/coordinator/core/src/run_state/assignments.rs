@@ -28,6 +28,9 @@ pub struct HostRecord {
     pub name: String,
     /// The host's failure domain.
     pub domain: DomainId,
+    /// The host's [zone](spareline_protocol::Zones), or the empty string.
+    #[serde(default)]
+    pub zone: String,
     /// The machine that it runs on.
     pub machine: MachineId,
     /// How to reach the host's latest process.
@@ -375,7 +378,7 @@ impl Assignments {
     }
 
     pub(super) fn join(&mut self, identity: Identity, script_version: u32, index: u64) -> HostId {
-        let Identity { name, domain, machine, peer, placement_hint, .. } = identity;
+        let Identity { name, domain, zone, machine, peer, placement_hint, .. } = identity;
         self.shortlists.take();
         // A host mostly returns to its domain, and the hosts of a new one arrive together.
         let former = self.named(&name).map(|it| self.host(it).domain.0 as usize);
@@ -394,6 +397,7 @@ impl Assignments {
         let mut record = HostRecord {
             name,
             domain,
+            zone,
             machine: self.machines.join(domain, machine),
             peer,
             placement_hint,

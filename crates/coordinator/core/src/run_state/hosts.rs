@@ -1,7 +1,8 @@
 //! What follows from the run state for a single host.
 
 use spareline_protocol::{
-    GroupId, Hello, HostId, PassId, PlacementHint, Rank, Refusal, RefusalKind, Slot, is_valid_name,
+    GroupId, Hello, HostId, PassId, PlacementHint, Rank, Refusal, RefusalKind, Slot, check_zone,
+    is_valid_name,
 };
 
 use super::{Role, RunState};
@@ -18,6 +19,7 @@ impl RunState {
             let cause = format!("{name:?} cannot be the name of a host or a domain");
             return Err(Refusal::new(cause, "use letters, digits, `-`, `_` and `.`"));
         }
+        check_zone(&identity.zone)?;
         if let Some(name) = identity.run_name.as_ref().filter(|&name| *name != spec.name) {
             let cause =
                 format!("this host is for run `{name}`, but the coordinators run `{}`", spec.name);

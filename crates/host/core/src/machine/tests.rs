@@ -37,6 +37,7 @@ impl Fixture {
             name,
             domain,
             machine: "m0".into(),
+            zone: String::new(),
             machine_hosts: 1,
             run_name: None,
             peer: peer(0),

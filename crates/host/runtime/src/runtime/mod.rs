@@ -104,6 +104,7 @@ impl Runtime {
         let Options {
             name,
             domain,
+            zone,
             machine,
             machine_hosts,
             run_name,
@@ -120,6 +121,7 @@ impl Runtime {
         let identity = Identity {
             name,
             domain,
+            zone,
             machine,
             machine_hosts,
             run_name,

@@ -9,6 +9,7 @@ mod phases;
 mod plan;
 mod steps;
 mod stored_sums;
+mod zones;
 
 use spareline_protocol::{
     Digest, GroupId, HostId, Identity, Incarnation, Peer, PlacementHint, Rank, Slot,
@@ -27,6 +28,7 @@ fn identity(host: u32, incarnation: u64) -> Identity {
         name: format!("h{host}"),
         domain: "d".into(),
         machine: format!("m{host}"),
+        zone: String::new(),
         machine_hosts: 1,
         run_name: None,
         peer: Peer { incarnation: Incarnation(incarnation), address, trainer_port: 0 },

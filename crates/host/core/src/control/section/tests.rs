@@ -24,6 +24,7 @@ fn hello(process: u64, name: &str, session: u64) -> Request {
         name: name.into(),
         domain: String::new(),
         machine: String::new(),
+        zone: String::new(),
         machine_hosts: 1,
         run_name: None,
         peer: peer(process),

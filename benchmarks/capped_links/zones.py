@@ -1,0 +1,45 @@
+"""Times a step in pods with narrow uplinks: plain PyTorch, and Spareline without and with zones.
+
+The groups of a pod have consecutive numbers, so plain PyTorch's ring crosses each uplink only once.
+"""
+
+import argparse
+from dataclasses import replace
+
+from job import Job, Settings
+from network import isolate, network, uplink_bytes
+from workload import WARMUP_STEPS, Shape
+
+
+def measure(scratch, settings: Settings) -> str:
+    with Job(scratch, settings) as job:
+        job.wait_for_step(WARMUP_STEPS)
+        before = uplink_bytes(0)
+        job.wait_for_step(settings.steps)
+        mib = (uplink_bytes(0) - before) / 2**20 / (settings.steps - WARMUP_STEPS)
+        job.finish()
+        gradients = mib / settings.shape.gradient_mib
+        return f"{job.seconds_per_step() * 1000:.0f} ms; a pod sends {gradients:.2f} gradients"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--pods", type=int, default=4)
+    parser.add_argument("--each", type=int, default=4, help="groups in a pod")
+    parser.add_argument("--uplink-gbit", type=float, default=0.4)
+    parser.add_argument("--gradient-mib", type=int, default=16)
+    parser.add_argument("--steps", type=int, default=6, help="timed steps in each run")
+    parser.add_argument("--turns", type=int, default=2, help="runs of each system")
+    args = parser.parse_args()
+    scratch, groups = isolate(), args.pods * args.each
+    shape = Shape(groups, args.gradient_mib, compute_s=1, gbit=10, bucket_mib=4)
+    ours = Settings("spareline", shape, WARMUP_STEPS + args.steps, save_every=1000)
+    systems = {"plain": replace(ours, system="plain"), "no zones": ours}
+    systems["zones"] = replace(ours, groups_per_zone=args.each)
+    with network(groups, 1, shape.gbit, args.each, args.uplink_gbit):
+        for name, settings in [*systems.items()] * args.turns:
+            print(f"{name:9}", measure(scratch, settings))
+
+
+if __name__ == "__main__":
+    main()
