@@ -113,6 +113,14 @@ groups:
           summary: "{{ $labels.run }} has {{ $value }} slots that no spare can fill"
           runbook: docs/RUNBOOK.md#reduced
 
+      - alert: SparelineReturnStuck
+        expr: max by (run) (spareline_stuck_returns) > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.run }} has {{ $value }} groups whose return does not advance"
+          runbook: docs/RUNBOOK.md#a-group-does-not-come-back
+
       - alert: SparelineSparesUsedUp
         expr: >
           max by (run) (spareline_hosts{condition="spare"}) == 0

@@ -41,6 +41,7 @@ tests:
       - {series: 'spareline_state{run="loading",state="restoring"}', values: 1x30}
       - {series: 'spareline_state{run="dry",state="reduced"}', values: 1x30}
       - {series: 'spareline_vacant_slots{run="dry"}', values: 2x30}
+      - {series: 'spareline_stuck_returns{run="outrun"}', values: 1x30}
       - {series: 'spareline_state{run="bare",state="training"}', values: 1x30}
       - {series: 'spareline_hosts{run="bare",condition="spare"}', values: 0x30}
       - {series: 'spareline_hosts{run="bare",condition="down"}', values: 3x30}
@@ -64,6 +65,7 @@ tests:
           - {labels: '{alertname="SparelineStepStuck",run="hung"}', value: 1}
           - {labels: '{alertname="SparelineSlowStart",run="loading"}', value: 1}
           - {labels: '{alertname="SparelineSlotsVacant",run="dry"}', value: 1}
+          - {labels: '{alertname="SparelineReturnStuck",run="outrun"}', value: 1}
           - {labels: '{alertname="SparelineSparesUsedUp",run="bare"}', value: 1}
           - {labels: '{alertname="SparelineGoodputLow",run="lossy"}', value: 1}
           - {labels: '{alertname="SparelineCheckpointOld",run="unsaved"}', value: 1}

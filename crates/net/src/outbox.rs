@@ -61,11 +61,20 @@ impl Outbox {
 
     /// Queues the frame without waiting.
     pub fn send(&self, frame: Frame) -> Result<(), SendError> {
+        self.push(frame, self.0.bytes_max)
+    }
+
+    /// Queues a further piece of what an earlier frame has begun, however full the outbox is.
+    pub fn send_rest(&self, frame: Frame) -> Result<(), SendError> {
+        self.push(frame, usize::MAX)
+    }
+
+    fn push(&self, frame: Frame, bytes_max: usize) -> Result<(), SendError> {
         let mut queue = self.0.queue.lock();
         if queue.closed {
             return Err(SendError::Closed);
         }
-        if queue.bytes >= self.0.bytes_max {
+        if queue.bytes >= bytes_max {
             return Err(SendError::Full);
         }
         queue.bytes += frame.size_bytes();
@@ -176,6 +185,7 @@ mod tests {
         let (outbox, backlog) = Outbox::new(10);
         assert_eq!(outbox.send(Frame::new(&"larger than the bound")), Ok(()));
         assert_eq!(outbox.send(Frame::new(&0)), Err(SendError::Full));
+        assert_eq!(outbox.send_rest(Frame::new(&0)), Ok(()));
         drop(backlog);
         assert_eq!(outbox.send(Frame::new(&0)), Err(SendError::Closed));
     }

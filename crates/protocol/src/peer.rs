@@ -82,9 +82,9 @@ pub enum PeerMessage {
     /// To the other ranks of a group whose update needs all of them: the sender could not apply a
     /// step with them, and is fetching the state again.
     OutOfStep,
-    /// To the same ranks: whether the sender's state is still arriving. They put off their update
-    /// meanwhile. It is repeated at each heartbeat for as long as it is true.
-    Fetching(bool),
+    /// To the same ranks: while the sender's state or sums are still arriving, the last step that it
+    /// could apply. They put off any later update. It is repeated at each heartbeat until it is none.
+    Fetching(Option<Step>),
     /// A host that replays a step asks a holder for blocks of the step's stored sum.
     WantStoredBlocks {
         /// The file that has the blocks.

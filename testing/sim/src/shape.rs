@@ -96,6 +96,8 @@ pub struct Shape {
     pub carried_words: usize,
     /// Padding after the carried words. It makes a gradient so large that hosts keep few sums.
     pub ballast_bytes: usize,
+    /// What the state has beside the trained parameters and their moments, on a link of a limited rate.
+    pub frozen_bytes: u64,
     /// The number of parameters that hosts report. It decides how many shards a checkpoint has.
     pub parameters: u64,
     pub chunks_max: u32,
@@ -148,6 +150,7 @@ impl Shape {
             carried_words: 0,
             ballast_bytes: 0,
             parameters: 16,
+            frozen_bytes: 0,
             chunks_max: 2,
             own_exchange: false,
             probe_time: ms(7000),
@@ -196,6 +199,7 @@ impl Shape {
                 0
             },
             parameters: rng.pick(&[1000, 50_000 * ranks as u64, 1 << 30]),
+            frozen_bytes: 0,
             chunks_max: rng.pick(&[1, 2, 5, 24]),
             own_exchange: rng.chance(0.5) | rng.chance(0.6),
             probe_time: ms(7000),
@@ -381,7 +385,7 @@ impl Shape {
             carried_bytes: self.carried_words * 4 + self.ballast_bytes,
             state_bytes: match self.link_bytes_per_s {
                 // The parameters, and the two moments of Adam.
-                Some(_) => self.ballast_bytes as u64 * 3,
+                Some(_) => self.ballast_bytes as u64 * 3 + self.frozen_bytes,
                 None => u64::from(self.chunks_max) << 20,
             },
             // Such an update cannot be applied to a part of the state.

@@ -21,6 +21,7 @@ mod networks;
 mod old_disks;
 mod open_bugs;
 mod owed;
+mod pacing;
 mod plan;
 mod refusals;
 mod restarts;

@@ -137,7 +137,7 @@ fn a_copy_of_a_state_that_has_flipped_since_its_digest_is_not_taken() {
 }
 
 #[test]
-fn a_copy_that_takes_longer_than_its_deadline_is_tried_once_and_then_made_in_chunks() {
+fn a_copy_that_takes_longer_than_its_deadline_is_tried_twice_and_then_made_in_chunks() {
     let mut world = without_a_group(Shape { chunk_time: ms(5000), ..shape() }, 0);
     assert!(finish(&mut world) < ms(3500));
     assert_eq!(copies(&mut world), [0, 2]);

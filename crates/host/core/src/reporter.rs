@@ -108,6 +108,12 @@ impl Reporter {
             || is_awaited && passes != self.last_sent.passes.as_ref()
     }
 
+    /// Whether the step in flight would wait for this host only because the leader lacks `report`.
+    pub fn frees_commit(&self, view: &ClusterView, report: &Report) -> bool {
+        let holds_back = |it: &Report| it.pace.is_some_and(|it| it.to_follow < view.round.step);
+        holds_back(&self.last_sent) && !holds_back(report)
+    }
+
     /// The leader corrects its copy of the report from a vote, so the next report must be whole.
     pub fn on_voted(&mut self) {
         self.has_leader_last_sent = false;

@@ -44,6 +44,10 @@ impl Transfers {
         self.declined = Some(group_version);
     }
 
+    pub fn on_recalled(&mut self, group_version: u64) {
+        self.declined.take_if(|version| *version == group_version);
+    }
+
     /// A host that wants no transfer still waits until its group `has_met`. A resync before that
     /// would have to be repeated if the rendezvous took more than a few steps.
     pub fn reception(

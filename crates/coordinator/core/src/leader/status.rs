@@ -117,6 +117,11 @@ impl Leader {
         self.shared.storage.is_held_by_deadline(self.view(now, run_state))
     }
 
+    /// How many groups are out because their return does not advance.
+    pub fn stuck_returns(&self, now: Now, run_state: &RunState) -> usize {
+        self.membership.stuck_returns(self.view(now, run_state)).len()
+    }
+
     /// Whether some group's stream cannot be read on. The other groups may be training.
     pub fn has_stuck_stream(&self, run_state: &RunState) -> bool {
         self.verification.stuck_stream(run_state).is_some()

@@ -116,6 +116,7 @@ impl StatusBuilder<'_> {
             }
             if let (Some(leader), Ok((_, now))) = (leader, self.coordinator) {
                 status.durable_step = leader.durable_step(now, run_state);
+                status.stuck_returns = leader.stuck_returns(now, run_state) as u32;
                 status.checkpoints.fragile = leader.fragile_checkpoints(run_state);
             }
             status.warnings = self.warnings(&status, run_state);

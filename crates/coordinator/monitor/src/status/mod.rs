@@ -71,6 +71,8 @@ pub struct Status {
     pub retries: u32,
     /// Whether those retries wait for the source of the training data.
     pub awaits_data: bool,
+    /// How many groups are out because their return does not advance. `warnings` names them.
+    pub stuck_returns: u32,
     /// For how long trouble that all hosts share is waited out.
     pub step_retry_s: f64,
     /// An exception that the script keeps raising between steps, as in an evaluation.

@@ -101,7 +101,7 @@ impl Host {
 
     /// Whether an update is ready, but would only wait in vain for another rank of the group.
     pub(super) fn awaits_late_rank(&self) -> bool {
-        self.late_ranks.is_any_fetching()
+        self.slice.verified().is_some_and(|it| self.late_ranks.is_any_fetching(it.step.next()))
             && self.slice.has_update_ready()
             && self.lifecycle.is_running()
     }

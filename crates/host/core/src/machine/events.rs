@@ -154,6 +154,7 @@ impl Host {
             Notice::Relay(relay) => self.control.assign_relay(relay),
             Notice::Rendezvous { group_version: version } => self.rendezvous.on_called(version),
             Notice::Resync { group_version } => self.transfers.on_declined(group_version),
+            Notice::AwaitTransfer { group_version } => self.transfers.on_recalled(group_version),
             Notice::Discard { step, digest } => {
                 if self.slice.verified().is_some_and(|it| (it.step, it.digest) == (step, digest)) {
                     self.discard(Discard::Outvoted);
@@ -341,7 +342,7 @@ impl Host {
                 self.backpressure.on_data_received(now);
                 // A host that wakes from a pause answers old requests, and stored blocks queue behind.
                 self.stored_sums.loader.on_heard(now, from);
-                self.slice.sums.on_block(now, from, at, block as usize, payload);
+                self.slice.on_sum(now, from, at, block, payload);
             }
             PeerMessage::NoSum { at } => self.slice.sums.on_refused(from, at),
             PeerMessage::WantState { at, chunk: which } => {
@@ -376,9 +377,9 @@ impl Host {
             PeerMessage::Lagging(reach) => self.backpressure.on_signal(now, from, reach),
             PeerMessage::Ping => out.push(Effect::message(peer, PeerMessage::Pong)),
             PeerMessage::Pong => {}
-            PeerMessage::Fetching(is_fetching) => {
+            PeerMessage::Fetching(reach) => {
                 if view.group_peers().contains(&peer) {
-                    self.late_ranks.on_signal(now, from, is_fetching);
+                    self.late_ranks.on_signal(now, from, reach);
                 }
                 if self.awaits_late_rank() {
                     self.activity.on_data_received(now);

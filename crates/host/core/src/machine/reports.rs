@@ -21,9 +21,12 @@ impl Host {
     pub(super) fn send_report(&mut self, now: Now, is_heartbeat: bool) {
         if self.control.is_open()
             && (is_heartbeat || self.reporter.may_have_news(&self.view, self.step.passes()))
-            && let Some(request) = self.reporter.submit(self.report(now), is_heartbeat)
         {
-            self.control.send(request, &mut self.out);
+            let report = self.report(now);
+            let is_due = is_heartbeat || self.reporter.frees_commit(&self.view, &report);
+            if let Some(request) = self.reporter.submit(report, is_due) {
+                self.control.send(request, &mut self.out);
+            }
         }
     }
 
@@ -71,6 +74,7 @@ impl Host {
             activity: self.current_activity(now),
             received_permille,
             recovery_source: source,
+            pace: self.slice.pace(&self.view),
             reception: self.reception(),
             unanswered: self.pings.unanswered(now, self.control.heartbeat_timeout() / 3),
             deaf: self.control.leader_silent_for(now) > self.control.heartbeat_timeout(),

@@ -17,6 +17,7 @@ mod discard;
 mod download;
 mod fetcher;
 mod guesses;
+mod pace;
 pub mod pieces;
 mod resync;
 mod sums;
@@ -25,12 +26,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Chunk, Digest, Incarnation, Now, Rank, Round, ShardId, Slot, Step, StepRecord, Timeouts,
+    Chunk, Digest, Incarnation, Now, Pace, Rank, Round, ShardId, Slot, StateId, Step, StepRecord,
+    Timeouts,
 };
 
 use self::{
     checkpoint::Load,
     guesses::{Guesses, blocks_of_next_sum},
+    pace::Lag,
     resync::Resync,
     sums::Sums,
 };
@@ -97,6 +100,12 @@ pub struct Slice {
     resyncs_in_one_chunk: bool,
     /// Each resync asks another peer first, in case the last one was cut short before it timed out.
     resyncs_begun: usize,
+    lag: Lag,
+    /// When a peer last sent a part of a sum or of the state, since the latest resync began.
+    data_at: Option<Now>,
+    /// The host has fallen too far behind, and answers to its requests are still coming. A new resync
+    /// would queue behind those, and each would keep more gradients alive on the sources.
+    is_draining: bool,
 }
 
 /// What the slice holds.
@@ -139,8 +148,21 @@ impl Slice {
         matches!(self.state(), State::Resyncing(it) if it.step() == view.last_committed())
     }
 
-    pub fn is_arriving(&self, now: Now) -> bool {
-        matches!(self.state(), State::Resyncing(it) if it.is_arriving(now))
+    /// While a standby's state or sums are arriving, the last step that it could apply.
+    pub fn arrived_up_to(&self, now: Now, view: &ClusterView) -> Option<Step> {
+        match self.state() {
+            State::Resyncing(resync) => resync.is_arriving(now).then_some(Step(0)),
+            State::Verified(state) if !view.is_participant() => {
+                let is_flowing = self.has_data_within(now, Timeouts::CHUNK_REPLY);
+                Some(self.sums.reach(state.step))
+                    .filter(|&it| is_flowing && it < view.last_committed())
+            }
+            _ => None,
+        }
+    }
+
+    fn has_data_within(&self, now: Now, time: Duration) -> bool {
+        self.data_at.is_some_and(|at| now < at + time)
     }
 
     pub fn has_digest(&self, digest: Digest) -> bool {
@@ -173,6 +195,14 @@ impl Slice {
             State::Empty | State::Seeded | State::Loading(_) => return None,
         };
         (step < view.last_committed() || is_starved).then(|| self.sums.reach(step))
+    }
+
+    /// See [`spareline_protocol::Report::pace`].
+    pub fn pace(&self, view: &ClusterView) -> Option<Pace> {
+        let step = self.step().filter(|_| !view.is_spare() && !view.is_participant())?;
+        let pace = self.lag.pace(self.layout()?, step, self.sums.reach(step));
+        // At an eviction, this would be news from each of the group's ranks.
+        (pace.to_gain.is_some() || !self.is_current(view)).then_some(pace)
     }
 
     /// How many thousandths of the state have been fetched, and the peer of the latest chunk.
@@ -336,13 +366,18 @@ impl Slice {
     ) -> Result<(), Discard> {
         self.sums.on_new_round();
         let Some(Memory { layout, state, .. }) = &mut self.memory else { return Ok(()) };
-        let (committed, backlog_max) = (view.last_committed(), Sums::backlog_max(layout));
+        let (committed, backlog_max) = (view.last_committed(), self.lag.max(layout));
         let backlog = |step: Step| committed.0.saturating_sub(step.0);
+        let on_the_way = |step| backlog(self.sums.reach(step));
+        let is_outrun =
+            |step| backlog(step) > backlog_max || on_the_way(step) > Sums::backlog_max(layout);
+        // A lone group waits ever longer for a host that keeps asking, until a whole sum gets through.
+        let may_pile_up = !view.has_one_participant();
         let is_lost = match state {
             State::Empty => false,
             // The run has taken a step, so the seed or the checkpoint is no longer its state.
             State::Seeded | State::Loading(_) => !view.round.loading,
-            State::Verified(verified) => has_missed_commits || backlog(verified.step) > backlog_max,
+            State::Verified(verified) => has_missed_commits || is_outrun(verified.step),
             State::Resyncing(resync) => {
                 if !is_applying {
                     resync.restart_if_cheaper(committed);
@@ -352,16 +387,20 @@ impl Slice {
                     resync.stop_waiting();
                 }
                 // A state that is too large to arrive in one chunk must be tried in chunks again.
-                let is_too_large = layout.update_may_span_chunks
-                    && resync.is_one_chunk()
-                    && !resync.has_chunks()
-                    && is_backlog_full;
+                let is_too_large = layout.update_may_span_chunks && resync.is_one_chunk();
                 has_missed_commits
-                    || is_too_large
-                    || resync.has_chunks() && backlog(resync.step()) > backlog_max
+                    || match resync.has_chunks() {
+                        true => is_outrun(resync.step()),
+                        false if is_backlog_full => {
+                            is_too_large || may_pile_up && on_the_way(resync.step()) > 1
+                        }
+                        false => is_outrun(resync.step()),
+                    }
             }
         };
         if is_lost {
+            self.is_draining =
+                may_pile_up && !has_missed_commits && self.has_data_within(now, view.heartbeat());
             self.sums.avoid_silent_sources(now);
             return Err(Discard::TooFarBehind);
         }
@@ -372,7 +411,7 @@ impl Slice {
         if let Some(Verified { step, .. }) = self.verified() {
             view.record(Record::Discarded { step, why: reason.why() }, out);
         }
-        self.ready_since = None;
+        (self.ready_since, self.lag) = (None, Lag::default());
         self.memory.take_if(|_| reason == Discard::RankChanged);
         self.state_mut().into_iter().for_each(|state| *state = State::Empty);
         if reason.keeps_sums() { self.sums.stop_fetching() } else { self.sums.clear() }
@@ -390,6 +429,7 @@ impl Slice {
         out: &mut Vec<Effect>,
     ) -> Result<(), Discard> {
         self.fetch_shards(now, view, out);
+        self.is_draining &= self.has_data_within(now, view.heartbeat() * 2);
         let (Some(Memory { slot, layout, state }), Some(spec)) = (&mut self.memory, view.spec())
         else {
             return Ok(());
@@ -397,6 +437,7 @@ impl Slice {
         let at = view.state_id(slot.rank, view.last_committed());
         let has_heard_of_round = view.round.step > Step(0);
         if matches!(state, State::Empty)
+            && !self.is_draining
             && !view.is_spare()
             && has_heard_of_round
             && !awaits_transfer
@@ -407,7 +448,7 @@ impl Slice {
                     layout.chunks_max = 1;
                 }
                 let turn = slot.group.index() + self.resyncs_begun;
-                self.resyncs_begun += 1;
+                (self.resyncs_begun, self.data_at) = (self.resyncs_begun + 1, None);
                 let resync = Resync::new(now, at.step, &layout, spec, turn);
                 *state = State::Resyncing(Box::new(resync));
             } else if view.checkpoint() > Step(0) {
@@ -498,6 +539,7 @@ impl Slice {
         (piece, chunk): (Chunk, ReceivedChunk),
         applying: Option<Step>,
     ) {
+        self.data_at = Some(now);
         let Some(Memory { slot, layout, state: State::Resyncing(resync) }) = &mut self.memory
         else {
             return;
@@ -506,6 +548,7 @@ impl Slice {
         if view.state_id(slot.rank, at.step) != at {
             return;
         }
+        self.lag.on_piece(resync.unfinished_bytes());
         let Some(chunk) = resync.on_piece(now, source, piece, chunk) else { return };
         // A single participant waits for hosts that resync, so its chunks are never late.
         let age = view.last_committed().0.saturating_sub(at.step.0);
@@ -518,6 +561,12 @@ impl Slice {
         }
     }
 
+    /// A peer has sent a block of the sum that leads to `at`.
+    pub fn on_sum(&mut self, now: Now, source: Incarnation, at: StateId, block: u32, bytes: Bytes) {
+        self.data_at = Some(now);
+        self.sums.on_block(now, source, at, block as usize, bytes);
+    }
+
     pub fn on_chunk_refused(&mut self, source: Incarnation) {
         self.resync_mut().into_iter().for_each(|resync| resync.on_source_failed(source));
     }
@@ -528,7 +577,7 @@ impl Slice {
 
     pub fn on_connection_lost(&mut self, peer: Incarnation) {
         self.sums.on_connection_lost(peer);
-        self.on_chunk_refused(peer);
+        self.resync_mut().into_iter().for_each(|resync| resync.on_connection_lost(peer));
     }
 
     /// Gives up on the requests that have timed out.
@@ -539,6 +588,7 @@ impl Slice {
 
     /// The source is sending a long frame, behind which its answers wait.
     pub fn on_heard(&mut self, now: Now, source: Incarnation) {
+        self.data_at = Some(now);
         self.sums.on_heard(now, source);
         self.resync_mut().into_iter().for_each(|resync| resync.on_heard(now, source));
     }
@@ -697,6 +747,7 @@ impl Slice {
                 let has_unrecorded_move = verified.has_unrecorded_move;
                 let updated = Verified::new(now, step, digest);
                 *verified = Verified { is_applied: true, has_unrecorded_move, ..updated };
+                self.lag.on_applied(step, view.last_committed(), view.is_participant());
                 let voted = self.sums.get(step).and_then(|it| Some((it.voted_as?, &it.record)));
                 let contributed =
                     voted.is_some_and(|(slot, it)| !it.is_loaded && it.groups.contains(slot.group));

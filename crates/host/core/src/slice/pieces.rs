@@ -50,6 +50,21 @@ pub fn split(
 pub struct Reassembly(BTreeMap<Incarnation, ((StateId, Chunk, Chunk), BytesMut)>);
 
 impl Reassembly {
+    /// Those of all unfinished chunks.
+    pub fn bytes(&self) -> u64 {
+        self.0.values().map(|(_, bytes)| bytes.len() as u64).sum()
+    }
+
+    /// How much has come of all unfinished chunks together, in thousandths of a chunk.
+    pub fn permille(&self) -> u64 {
+        let share = |next: Chunk| u64::from(next.index) * 1000 / u64::from(next.of);
+        self.0.values().map(|((.., next), _)| share(*next)).sum()
+    }
+
+    pub fn forget(&mut self, source: Incarnation) {
+        self.0.remove(&source);
+    }
+
     /// Takes a piece, and returns the chunk once it is whole. A source sends the pieces of one
     /// chunk in order, so a gap means that its connection broke and that the chunk is lost.
     pub fn add(

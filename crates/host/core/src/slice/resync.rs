@@ -52,6 +52,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 #[derive(Debug)]
 struct Chunking {
     chunks: u32,
+    /// The size of an average chunk.
+    bytes: u64,
     window_max: usize,
     /// The time that one chunk takes under the run's bandwidth limit for resyncs.
     pace: Duration,
@@ -79,6 +81,7 @@ impl Chunking {
         let pace = Duration::from_nanos((bytes * 8_000).checked_div(mbit).unwrap_or(0));
         Self {
             chunks: chunks as u32,
+            bytes,
             window_max: (WINDOW_BYTES / bytes).clamp(1, WINDOW_CHUNKS_MAX) as usize,
             pace,
             // The bandwidth limit applies only to chunks, so under a limit a sum is always cheaper.
@@ -121,8 +124,8 @@ pub struct Resync {
     /// With fewer chunks than this, fetching them again is cheaper than fetching the next sum.
     restart_below: u64,
     received_bytes: u64,
-    /// Who sent the latest piece, and when it came.
-    last_piece: Option<(Incarnation, Now)>,
+    /// Who sent the latest piece.
+    last_sender: Option<Incarnation>,
     /// A source that has a state, and cannot send it until it hears a leader.
     pub promised_by: Option<Incarnation>,
 }
@@ -151,7 +154,7 @@ impl Resync {
             // Unless the link is known to be slow, applying a sum takes as long as fetching it.
             restart_below: chunking.chunks_per_sum * if spec.link_mbit == 0 { 2 } else { 1 },
             received_bytes: 0,
-            last_piece: None,
+            last_sender: None,
             promised_by: None,
             chunking,
         }
@@ -183,17 +186,26 @@ impl Resync {
     }
 
     pub fn last_source(&self) -> Option<Incarnation> {
-        self.last_piece.map(|(source, _)| source).or(self.promised_by)
+        self.last_sender.or(self.promised_by)
     }
 
-    /// Whether a part of the state has come lately, and more is awaited.
+    /// Whether a part of the state has come, and the source of more has been heard lately.
     pub fn is_arriving(&self, now: Now) -> bool {
-        self.requests.in_flight() > 0
-            && self.last_piece.is_some_and(|(_, at)| now < at + Timeouts::CHUNK_REPLY)
+        let is_heard = |(_, since)| now < since + Timeouts::CHUNK_REPLY;
+        self.last_sender.is_some() && self.requests.pending().any(is_heard)
     }
 
+    /// An unfinished chunk counts in part, since it may be the whole state.
     pub fn permille(&self) -> u16 {
-        (u64::from(self.installed) * 1000 / u64::from(self.chunking.chunks)) as u16
+        let (installed, chunks) = (u64::from(self.installed), u64::from(self.chunking.chunks));
+        let unfinished =
+            self.pieces.permille().min(((chunks - installed) * 1000).saturating_sub(1));
+        ((installed * 1000 + unfinished) / chunks) as u16
+    }
+
+    /// What has come of the unfinished chunks, by their own size or by the layout's if that is more.
+    pub fn unfinished_bytes(&self) -> u64 {
+        self.pieces.bytes().max(self.pieces.permille() * self.chunking.bytes / 1000)
     }
 
     /// Whether the current step has brought fewer bytes of state than the next sum will take.
@@ -255,7 +267,7 @@ impl Resync {
         chunk: ReceivedChunk,
     ) -> Option<ReceivedChunk> {
         self.requests.on_heard(now, source);
-        self.last_piece = Some((source, now));
+        self.last_sender = Some(source);
         self.pieces.add(source, piece, chunk)
     }
 
@@ -290,6 +302,11 @@ impl Resync {
         let position =
             self.wanted.iter().take(2 * self.chunking.window_max).position(|&it| it == index);
         position.filter(|_| has_room).and_then(|nth| self.wanted.remove(nth)).is_some()
+    }
+
+    pub fn on_connection_lost(&mut self, source: Incarnation) {
+        self.pieces.forget(source);
+        self.on_source_failed(source);
     }
 
     /// The source has refused a request, or the connection to it has broken.

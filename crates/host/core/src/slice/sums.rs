@@ -102,7 +102,7 @@ pub struct Sums {
 }
 
 impl Sums {
-    /// How many steps a host may fall behind before it discards its state and resyncs.
+    /// How many steps a host may fall behind, unless a large chunk is the reason. See `pace`.
     pub fn backlog_max(layout: &Layout) -> u64 {
         (BACKLOG_BYTES / layout.gradient_bytes().max(1)).clamp(3, STEPS_MAX) as u64
     }

@@ -95,13 +95,16 @@ impl Peers {
     /// Returns false if the peer's link had to be given up.
     pub fn send(&mut self, peer: Peer, message: PeerMessage, payload: Bytes) -> bool {
         let key = LinkKey { incarnation: peer.incarnation, bulk: message.is_bulk() };
+        // The layout only guesses the state's size, and an average of the weights comes on top of that.
+        let is_rest = matches!(message, PeerMessage::State { piece, .. } if piece.index > 0);
         let frame = self.encode(message, payload);
         if !self.links.contains_key(&key) {
             self.open(key, peer);
         }
         let Some(link) = self.links.get_mut(&key) else { return false };
         link.used_at = Instant::now();
-        let (serial, sent) = (link.serial, link.outbox.send(frame));
+        let send = if is_rest { Outbox::send_rest } else { Outbox::send };
+        let (serial, sent) = (link.serial, send(&link.outbox, frame));
         sent.is_ok() || !self.lose(key, serial)
     }
 

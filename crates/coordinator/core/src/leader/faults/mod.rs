@@ -115,7 +115,7 @@ pub(super) fn fence(cx: &Context, suspicions: &mut Vec<Suspicion>) -> Option<Ent
     let has_change =
         !membership.faults.is_empty() || membership.participants != *run_state.participants();
     let awaits_disk = cx.hosts.votes().is_complete() && cx.storage.delays_commit(view);
-    membership.redo = !has_change && !awaits_disk && is_reduction_stalled(view);
+    membership.redo = !has_change && !awaits_disk && !view.is_paced() && is_reduction_stalled(view);
     (has_change || membership.redo).then(|| reconfigure(run_state, membership))
 }
 

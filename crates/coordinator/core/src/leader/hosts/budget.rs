@@ -32,6 +32,11 @@ impl Budget {
         self.elapsed < self.usual + self.unit
     }
 
+    /// Whether a wait that may make the step this much late can go on.
+    pub fn may_wait(self, late_max: Duration) -> bool {
+        self.elapsed < self.usual + late_max
+    }
+
     /// Whether the step is in time if it commits after this much more.
     pub fn affords(self, time: Duration) -> bool {
         self.elapsed + time < self.usual + self.unit * 6

@@ -77,8 +77,10 @@ pub(crate) struct TimingStats {
     exchanges: MovingMedian,
     /// The same for the step in flight, so far.
     exchange: Duration,
-    /// How long the last step waited for a standby to fetch a sum, if it had only one group.
+    /// How long the last step waited for a standby to fetch a sum.
     held_back: Duration,
+    /// How long the commit of the step in flight has been put off for a returning group.
+    pub paced: Duration,
     /// The previous leader's usual step.
     inherited_step: Duration,
     /// The longest time without progress in the exchange of each round that committed.
@@ -170,6 +172,7 @@ impl TimingStats {
         (self.standstill, self.exchange) = (Duration::ZERO, Duration::ZERO);
         (self.evaluation, self.unwatched) = (Duration::ZERO, Duration::ZERO);
         self.own_passes.clear();
+        self.paced = Duration::ZERO;
         self.evaluated = (Duration::ZERO, now);
     }
 
@@ -215,13 +218,13 @@ impl TimingStats {
             self.standstills.push(self.standstill);
             self.exchanges.push(self.exchange);
         }
-        self.held_back = if participants.len() > 1 { Duration::ZERO } else { self.exchange };
+        self.held_back = if participants.len() > 1 { self.paced } else { self.exchange };
     }
 
     /// Records the step that is about to commit. The first after a pause has no known length.
     pub fn end_step(&mut self, took: Option<Duration>) {
         self.long_batch.1 = self.long_batch.1.saturating_sub(1);
-        let Some(took) = took else { return };
+        let Some(took) = took.map(|it| it.saturating_sub(self.paced)) else { return };
         self.step.push(took);
         if self.round_began_at == self.step_began_at {
             self.undisturbed_step.push(took);

@@ -82,7 +82,12 @@ impl<'a> View<'a> {
         let passes = run_state.stand_ins().iter().map(|it| run_state.parts_of(it.by).count());
         let steps = 1 + passes.max().unwrap_or(1) as u32;
         let allowed = self.timing().step.get() * steps + self.heartbeat_timeout * 4;
-        !self.is_paused() && self.now > self.timing().round_began_at + allowed
+        !self.is_paused() && !self.is_paced() && self.now > self.timing().round_began_at + allowed
+    }
+
+    /// Whether the round has all its votes, and its commit is put off for a returning group.
+    pub(crate) fn is_paced(&self) -> bool {
+        !self.timing().paced.is_zero() && self.votes().is_complete()
     }
 
     /// The group in which the host holds a slot.

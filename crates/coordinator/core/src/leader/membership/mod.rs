@@ -1,12 +1,14 @@
 //! Which host has which slot, and which groups take part in the next step.
 //!
 //! A rejoin begins in [`Roster::propose`], which gives a spare the slot. `rendezvous` calls its group
-//! together, and `transfers` decides how that gets the state. It ends in [`Roster::next_step`], which
+//! together, and `transfers` decides how that gets the state. `pacing` slows the run down if
+//! the group cannot catch up otherwise. The rejoin ends in [`Roster::next_step`], which
 //! adds each group that has the current state to the participants.
 
 mod cordoned;
 mod departures;
 mod leavers;
+mod pacing;
 mod reliability;
 mod rendezvous;
 mod scheduling;
@@ -16,7 +18,8 @@ use spareline_protocol::{Digest, GroupId, GroupSet};
 
 pub(super) use self::{departures::check_drain, rendezvous::start_rendezvous};
 use self::{
-    leavers::Leavers, reliability::Reliability, scheduling::Scheduler, transfers::Transfers,
+    leavers::Leavers, pacing::Pacing, reliability::Reliability, scheduling::Scheduler,
+    transfers::Transfers,
 };
 use super::{
     View,
@@ -33,6 +36,7 @@ use crate::run_state::{DeferredSkip, Entry, Membership, TransferProgress};
 #[derive(Default)]
 pub(super) struct Roster {
     transfers: Transfers,
+    pacing: Pacing,
     leavers: Leavers,
     cordoned: cordoned::Cordoned,
     reliability: Reliability,
@@ -92,9 +96,9 @@ impl Roster {
         self.transfers.decide(view)
     }
 
-    /// Whether the commit is put off for the reports of a transfer's receivers.
+    /// Whether the commit is put off for the reports of a transfer's receivers, or for a group that lags.
     pub fn delays_commit(&mut self, view: View) -> bool {
-        self.transfers.delays_commit(view, view.votes())
+        self.transfers.delays_commit(view, view.votes()) || self.pacing.delays_commit(view)
     }
 
     /// Who rejoins, leaves or is replaced at the commit that has these digests.
@@ -168,13 +172,21 @@ impl Roster {
     pub fn poll(&mut self, cx: &mut Context) {
         self.leavers.prune(cx.view());
         self.reliability.observe(cx.view());
+        self.pacing.observe(cx.view());
+        cx.hosts.timing.paced = self.pacing.waited();
+        rendezvous::recall_to_transfers(cx, &mut self.transfers, &self.pacing);
         rendezvous::start_resyncs(cx, &self.transfers);
         start_rendezvous(cx);
     }
 
     /// Forgets what is known of groups, since they may be gone.
     pub fn on_resize(&mut self) {
-        self.unreplaced = GroupSet::default();
+        (self.unreplaced, self.pacing) = Default::default();
+    }
+
+    /// Describes each return that does not advance.
+    pub fn stuck_returns(&self, view: View) -> Vec<String> {
+        self.pacing.warnings(view)
     }
 
     pub fn warnings(&self, view: View) -> Vec<String> {
@@ -182,6 +194,7 @@ impl Roster {
         warnings.extend(leavers::quorum_warnings(view));
         warnings.extend(leavers::lone_group_warning(view));
         warnings.extend(cordoned::warnings(view));
+        warnings.extend(self.stuck_returns(view));
         warnings
     }
 

@@ -2,7 +2,7 @@
 
 use spareline_protocol::{Holding, HostId, NeedsGroup, Notice};
 
-use super::transfers::Transfers;
+use super::{pacing::Pacing, transfers::Transfers};
 use crate::leader::context::Context;
 
 /// Tells the groups that will get no transfer to resync in chunks. That is always safe, so it need
@@ -19,6 +19,17 @@ pub(super) fn start_resyncs(cx: &mut Context, transfers: &Transfers) {
         if cx.hosts.told(host).resync.replace(group_version) != Some(group_version) {
             cx.tell(host, Notice::Resync { group_version });
         }
+    }
+}
+
+/// Tells the groups whose chunks cost the run too much to await another transfer.
+pub(super) fn recall_to_transfers(cx: &mut Context, transfers: &mut Transfers, pacing: &Pacing) {
+    let view = cx.view();
+    let groups = view.absent_groups().filter(|&it| transfers.recall(view, it, pacing.spent_on(it)));
+    for host in Vec::from_iter(groups.flat_map(|it| view.members(it))) {
+        let group_version = cx.run_state.group_version_of(host).unwrap_or_default();
+        cx.hosts.told(host).resync = None;
+        cx.tell(host, Notice::AwaitTransfer { group_version });
     }
 }
 

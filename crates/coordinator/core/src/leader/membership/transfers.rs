@@ -3,7 +3,10 @@
 //! A group whose trainers have their own network meets and warms up without the state, however long
 //! that takes. It then gets the state and the step's sum in one round, whose commit admits it. The
 //! participants wait only for that copy, and the leader cuts it short if it takes too long. Nobody
-//! is blamed for that. The group resyncs in chunks instead, for which no step waits.
+//! is blamed for that. After a second such try the group resyncs in chunks instead.
+//!
+//! Chunks may in turn slow the run down: see `pacing`. Whenever they have cost twice the limit of the
+//! last transfer, the group is *recalled* to another transfer, which gets that much time.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,22 +19,33 @@ use crate::{
 
 /// A transfer may keep failing, and new generations may cancel it faster than it can connect.
 const ATTEMPTS_MAX: u32 = 3;
-/// One copy that takes too long may be a receiver's fault. After this many in a row the links are
-/// taken to be too slow, and no transfer is tried for a while.
+/// One copy that takes too long may have met a short dip of the network, so a group gets this many.
+/// They may still be a receiver's fault. After as many such returns in a row the links are taken to be
+/// too slow, and returns begin in chunks for a while.
 const SLOW_COPIES_MAX: u32 = 2;
 const SLOW_LINKS_MEMORY: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, Default)]
 pub(crate) struct Transfers {
-    /// For each group, one of its versions and how many transfers to it have begun.
-    attempts: BTreeMap<GroupId, (u64, u32)>,
+    attempts: BTreeMap<GroupId, Attempts>,
     /// The latest transfer that `attempts` includes.
     counted: Option<Generation>,
     /// Since when the leader has been waiting for the receivers: to connect, or after the last vote
     /// to report. It is named by the transfer's generation and by whether that is due.
     waiting_since: Option<((Generation, bool), Now)>,
-    /// How many copies in a row have taken too long, and when the last of them was given up.
+    /// For how many returns in a row the copies have taken too long, and when the last was given up.
     slow_copies: (u32, Now),
+}
+
+/// The transfers to one version of a group.
+#[derive(Clone, Copy, Debug, Default)]
+struct Attempts {
+    group_version: u64,
+    /// Since the latest recall, if there was one.
+    begun: u32,
+    too_slow: u32,
+    recalls: u32,
+    recalled_at: Now,
 }
 
 impl Transfers {
@@ -51,18 +65,21 @@ impl Transfers {
         // Counted before it is in the log, the last attempt would send its receivers to a resync.
         let name = view.run_state.next_generation();
         if self.counted.replace(name) != Some(name) {
-            transfer.to.iter().for_each(|group| *self.attempts_mut(view, group) += 1);
+            transfer.to.iter().for_each(|group| self.attempts_mut(view, group).begun += 1);
         }
         let is_overdue = if transfer.is_due {
             // The clock of a sender stands still while it connects to a peer for the first time.
             let senders = view.workers().map(|(_, host)| view.activity(host));
             let times = senders.filter(|it| it.phase == HostPhase::Transfer).map(|it| it.elapsed);
             let shortest = times.min();
-            let is_slow = shortest.is_some_and(|time| time > limit(view));
-            if is_slow {
-                self.slow_copies = (self.slow_copies.0 + 1, view.now);
+            let recalls = transfer.to.iter().map(|it| self.attempts(view, it).recalls).max();
+            let has_time = view.budget().may_wait(view.timeouts().late_max);
+            let limit = limit(view) * (1 << recalls.filter(|_| has_time).unwrap_or(0));
+            if shortest.is_some_and(|time| time > limit) {
+                self.on_slow_copy(view, &transfer.to);
+                return Some(Entry::CancelTransfer);
             }
-            is_slow || shortest.is_none() && needs_standbys(view)
+            shortest.is_none() && needs_standbys(view)
         } else {
             // A stream gets its position at the next exchange. Its seek has a limit of its own.
             if receivers(view).any(|host| view.activity(host).phase == HostPhase::LoadBatch) {
@@ -115,9 +132,8 @@ impl Transfers {
         if run_state.transfer().is_some_and(|it| it.to.contains(group)) {
             return false;
         }
-        let version = run_state.assignments().group_version(group);
-        let has_failed =
-            self.attempts.get(&group).is_some_and(|&(of, n)| of == version && n >= ATTEMPTS_MAX);
+        let Attempts { begun, recalls, recalled_at, .. } = self.attempts(view, group);
+        let is_answering = recalls > 0 && view.now < recalled_at + view.heartbeat_timeout;
         // A replay may load its sums, and a pause has no round in which to transfer.
         run_state.phase() != Phase::Training
             // A transfer gets on only with commits.
@@ -125,27 +141,63 @@ impl Transfers {
             || view.resyncs_before_meeting()
             || spec.link_mbit > 0
             || spec.resync_mbit > 0
-            || has_failed
-            || self.slow_copies.0 >= SLOW_COPIES_MAX
-                && view.now < self.slow_copies.1 + SLOW_LINKS_MEMORY
+            || begun >= ATTEMPTS_MAX
+            || recalls == 0 && self.are_links_slow(view)
             || run_state.transfer().is_none() && needs_standbys(view)
             // An earlier leader may have told only some of the hosts.
-            || view.members(group).any(|it| view.has_met(it) && !view.awaits_transfer(it))
+            || !is_answering && view.members(group).any(|it| view.has_met(it) && !view.awaits_transfer(it))
     }
 
-    fn attempts_mut(&mut self, view: View, group: GroupId) -> &mut u32 {
-        let version = view.run_state.assignments().group_version(group);
-        let attempts = self.attempts.entry(group).or_default();
-        if attempts.0 != version {
-            *attempts = (version, 0);
+    /// Whether a group whose chunks have delayed the run for so long is to await a transfer again.
+    pub fn recall(&mut self, view: View, group: GroupId, delayed_for: Duration) -> bool {
+        let Attempts { begun, too_slow, recalls, .. } = self.attempts(view, group);
+        let was_too_slow =
+            too_slow > 0 && begun >= ATTEMPTS_MAX || recalls == 0 && self.are_links_slow(view);
+        let last_limit = limit(view) * (1 << recalls);
+        let is_due = was_too_slow
+            && last_limit < view.timeouts().late_max
+            && delayed_for >= last_limit * 2
+            && view.run_state.transfer().is_none();
+        if is_due {
+            let it = self.attempts_mut(view, group);
+            (it.begun, it.recalls, it.recalled_at) = (0, recalls + 1, view.now);
         }
-        &mut attempts.1
+        is_due
+    }
+
+    fn on_slow_copy(&mut self, view: View, receivers: &GroupSet) {
+        let mut has_given_up = false;
+        for group in receivers.iter() {
+            let it = self.attempts_mut(view, group);
+            it.too_slow += 1;
+            if it.too_slow >= SLOW_COPIES_MAX || it.recalls > 0 {
+                (it.begun, has_given_up) = (ATTEMPTS_MAX, has_given_up || it.recalls == 0);
+            }
+        }
+        if has_given_up {
+            self.slow_copies = (self.slow_copies.0 + 1, view.now);
+        }
+    }
+
+    fn are_links_slow(&self, view: View) -> bool {
+        self.slow_copies.0 >= SLOW_COPIES_MAX && view.now < self.slow_copies.1 + SLOW_LINKS_MEMORY
+    }
+
+    fn attempts(&self, view: View, group: GroupId) -> Attempts {
+        let group_version = view.run_state.assignments().group_version(group);
+        let known = self.attempts.get(&group).filter(|it| it.group_version == group_version);
+        known.copied().unwrap_or(Attempts { group_version, ..Attempts::default() })
+    }
+
+    fn attempts_mut(&mut self, view: View, group: GroupId) -> &mut Attempts {
+        let current = self.attempts(view, group);
+        self.attempts.entry(group).insert_entry(current).into_mut()
     }
 
     /// A group whose hosts have changed meanwhile has a new version, and so gets another try.
     fn fall_back(&mut self, view: View) {
         for group in view.run_state.transfer().into_iter().flat_map(|it| it.to.iter()) {
-            self.attempts.entry(group).or_default().1 = ATTEMPTS_MAX;
+            self.attempts.entry(group).or_default().begun = ATTEMPTS_MAX;
         }
     }
 
