@@ -52,6 +52,7 @@ nav:
       - docs/PLANNING.md
       - docs/DEPLOYMENT.md
       - docs/RUNBOOK.md
+      - docs/PROFILING.md
       - docs/CHANGES.md
       - docs/CHECKPOINTS.md
       - docs/BAD-DATA.md

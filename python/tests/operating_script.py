@@ -1,4 +1,7 @@
-"""A script whose host is slow, or hangs, while there is a file `slow-NAME` or `hang-NAME`."""
+"""A script whose host is slow, or hangs, while there is a file `slow-NAME` or `hang-NAME`.
+
+A file `slow-loader-NAME` slows its data loader.
+"""
 
 import ctypes
 import os
@@ -19,6 +22,11 @@ def stuck_in_my_kernel(keeps_the_gil: bool) -> None:
         (ctypes.PyDLL if keeps_the_gil else ctypes.CDLL)(None).sleep(3600)
 
 
+def collate(samples: list[torch.Tensor]) -> torch.Tensor:
+    time.sleep(0.1 if (OUT / f"slow-loader-{NAME}").exists() else 0)
+    return torch.stack(samples)
+
+
 def train_step(batch: torch.Tensor) -> None:
     if (order := OUT / f"hang-{NAME}").exists():
         stuck_in_my_kernel(order.read_text() == "with the GIL")
@@ -34,4 +42,5 @@ for _ in range(110):
 torch.manual_seed(0)
 model = torch.nn.Linear(32, 1)
 run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.01))
-run.train(train_step, torch.utils.data.DataLoader(torch.randn(4096, 32), 8), steps=1_000_000)
+loader = torch.utils.data.DataLoader(torch.randn(4096, 32), 8, collate_fn=collate)
+run.train(train_step, loader, steps=1_000_000)

@@ -75,6 +75,9 @@ class Host:
         if is_waiting:
             self.waits_for_lane.set()
 
+    def set_connect_time(self, seconds: float) -> None:
+        pass
+
     def set_held_up(self, seconds: float) -> None:
         self.held_up_s = seconds
 

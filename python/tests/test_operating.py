@@ -21,6 +21,26 @@ def test_a_host_comes_back_after_a_stray_sigterm_but_not_after_a_drain(cluster: 
     cluster.until("it had left", lambda: "h1 has left the run before its end" in cluster.output())
 
 
+def test_the_profile_and_the_list_of_hosts_name_a_slow_loader(cluster: Cluster):
+    def profile() -> dict:
+        return json.loads(cluster.command("profile", "--json", "--steps=5"))
+
+    def is_named() -> bool:
+        rows = map(json.loads, cluster.command("hosts", "--json").splitlines())
+        slow = [(it["worst_host"], it["late_in"]) for it in rows if it["cost_s"] > 0]
+        last = [(it["host"], it["phase"]) for it in profile()["last"]]
+        return ("h1", "load") in slow and ("h1", "load") in last
+
+    (cluster.out / "slow-loader-h1").touch()
+    cluster.launch("--groups 3 --coordinators 1 --set min_groups=3", SCRIPT, cluster.out)
+    cluster.train(groups=3)
+    cluster.until("both commands had named the loader", is_named)
+    phases = {it["phase"]: it for it in profile()["phases"]}
+    assert phases.keys() >= {"update", "pass", "checks", "exchange", "commit", "sync", "connect"}
+    assert phases["pass"]["longest_s"] >= 0.1 and phases["load"]["longest_s"] >= 0.1
+    assert "the data loader" in cluster.command("profile")
+
+
 def test_a_slow_machine_and_a_hang_are_found_and_removed_as_the_runbook_says(cluster: Cluster):
     def row(host: str) -> dict:
         rows = map(json.loads, cluster.command("hosts", "--json").splitlines())

@@ -23,6 +23,7 @@ mod machine;
 mod options;
 mod program;
 mod runtime;
+mod table;
 
 use std::ffi::OsString;
 

@@ -28,7 +28,7 @@ pub struct Activity {
     pub blocked: Duration,
     /// The version of the host's group that the host knows of, or 0 if it has no assignment.
     pub group_version: u64,
-    /// How long each phase took when this host last completed it.
+    /// How long each phase took when this host last completed it. The deadlines need this before any vote.
     pub times: PhaseTimes,
 }
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Generation, GroupId, Rank, Slot, Step, Summary};
+use crate::{
+    Digest, Generation, GroupId, Rank, SectionTimes, Slot, Step, StepPhase, StepTimes, Summary,
+};
 
 /// A host's promise that it has the whole reduced gradient of a round, and will apply it if the
 /// step commits.
@@ -25,13 +27,8 @@ pub struct Vote {
     pub summary: Option<Summary>,
     /// For display, and for a policy that skips steps by their loss.
     pub loss: Option<f32>,
-    /// The time from hearing of the step until having the gradient.
-    pub took: Duration,
-    /// The part of `took` that says nothing about the machine's speed: the time in the phases
-    /// `Snapshot`, `UserCode` and `LoadBatch`.
-    pub excused: Duration,
-    /// The part of `took` for which the trainer was blocked in collectives.
-    pub blocked: Duration,
+    /// Where the host's time has gone in this step.
+    pub times: StepTimes,
     /// If the host reduced blocks: the group whose gradient came last, and how long after all the
     /// others.
     pub waited: Option<(GroupId, Duration)>,
@@ -84,6 +81,7 @@ impl Ballot {
             group_version,
             digests: Digest(votes().map(|it| it.digest.0).fold(0, mix)),
             tally: by_rank().map(|(rank, vote)| Tally::of(rank, vote)).reduce(Tally::and)?,
+            times: SectionTimes::of(by_rank().map(|(rank, vote)| (rank, &vote.times)))?,
             pass: summaries.map(|it| PassTotal::of(first.rank, &it)),
             waits: votes().filter(|_| has_waits).map(|it| it.waited).collect(),
             lanes: votes().map(|it| (it.digest, it.norm_squared)).collect(),
@@ -108,6 +106,8 @@ pub struct SectionVote {
     pub digests: Digest,
     /// The ranks' times, losses and flags.
     pub tally: Tally,
+    /// Where the ranks' time has gone.
+    pub times: SectionTimes,
     /// The pass on the group's own batch, if it had one.
     pub pass: Option<PassTotal>,
     /// Each rank's [`Vote::waited`], or nothing if none has one.
@@ -122,9 +122,9 @@ pub struct SectionVote {
 pub struct Tally {
     /// The longest time that a rank took by itself, and that rank. One that waited is not the slowest.
     pub slowest: (Duration, Rank),
-    /// The longest [`Vote::took`].
+    /// The longest [`StepTimes::took`].
     pub took: Duration,
-    /// The longest [`Vote::excused`].
+    /// The longest [`StepTimes::excused`].
     pub excused: Duration,
     /// The sum of the losses, and their number.
     pub losses: (f64, u32),
@@ -138,8 +138,9 @@ pub struct Tally {
 
 impl Tally {
     fn of(rank: Rank, vote: &Vote) -> Self {
-        let &Vote { took, excused, stop_asked_in, has_transferred, is_sum_partial, .. } = vote;
-        let slowest = (took.saturating_sub(excused.saturating_add(vote.blocked)), rank);
+        let &Vote { ref times, stop_asked_in, has_transferred, is_sum_partial, .. } = vote;
+        let (took, excused) = (times.took(), times.excused());
+        let slowest = (took - excused - times.get(StepPhase::Collectives), rank);
         let losses = vote.loss.map_or((0.0, 0), |loss| (loss.into(), 1));
         Self { slowest, took, excused, losses, stop_asked_in, has_transferred, is_sum_partial }
     }
@@ -213,9 +214,10 @@ mod tests {
             norm_squared,
             summary: Some(Summary { norm_squared, sum: 1.0, hash: 5, ..Summary::default() }),
             loss: Some(1.5),
-            took: Duration::from_millis(u64::from(rank % 5)),
-            excused: Duration::ZERO,
-            blocked: Duration::ZERO,
+            times: StepTimes::from_iter([(
+                StepPhase::Pass,
+                Duration::from_millis(u64::from(rank % 5)),
+            )]),
             waited: None,
             stop_asked_in: (rank == 1).then_some(Step(1)),
             has_transferred: rank != 6,

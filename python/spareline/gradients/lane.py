@@ -88,6 +88,11 @@ class Lane:
         return 0.0 if self._communicator is None else self._communicator.met_at
 
     @property
+    def connected_in_s(self) -> float:
+        """NCCL also connects to each peer at its first use, which this leaves out."""
+        return 0.0 if self._communicator is None else self._communicator.connected_in_s
+
+    @property
     def is_connected(self) -> bool:
         communicator = self._communicator
         return communicator is None or not (communicator.is_connecting or communicator.failure)

@@ -61,6 +61,9 @@ class Host(Protocol):
     def set_held_up(self, seconds: float) -> None:
         """Tells the failure detector for how long other groups have in fact done so."""
 
+    def set_connect_time(self, seconds: float) -> None:
+        """Tells the leader what a change of the groups has cost this host."""
+
 
 class Round:
     """This host's part in one round. A failure is kept until `report`, so a pass never sees it."""

@@ -30,6 +30,7 @@ from spareline._native import Done, SparelineError, Task, has_caught_sigterm
 from spareline.checks.observer import Observer
 from spareline.connection import ask_to_finish
 from spareline.errors import ExitReason, GroupBroken, RunExit, refusal
+from spareline.training.check_time import CheckTime
 from spareline.training.crashes import Crashes, report_bad_batch
 from spareline.training.entry import Entry
 from spareline.training.evaluation import Evaluations
@@ -315,10 +316,12 @@ class Loop:
     def _hand_in(self, metrics: Metrics) -> bool:
         """Answers the `Compute` task, unless a check asks for the pass again."""
         feed, checks = self._feed, self.checks
+        check_time = CheckTime(self.link.host, self.trainer.state.device)
         feed.later_loads.refuse_edits()
         for_stream = feed.floats_for_stream()
         with checks.halting():
             result = self.trainer.finish(metrics, for_stream, checks.may_ask_again)
+            check_time.mark()
             try:
                 request = None if result is None else checks.after_gradient(result)
             except GroupBroken:
@@ -346,6 +349,7 @@ class Loop:
         if request is not None:
             self._stage = Stage.RECOMPUTE
             return False
+        check_time.report()
         self._answer(feed.failure or done)
         return True
 

@@ -195,6 +195,12 @@ impl World {
         self.leader().and_then(of).unwrap_or_default()
     }
 
+    /// What the leader has made of the times in the votes.
+    pub fn timings(&self) -> Option<&spareline_coordinator_core::leader::StepTimings> {
+        let machine = self.coordinators[self.leader()?.0 - self.hosts.len()].machine.as_ref()?;
+        Some(machine.leader()?.timings())
+    }
+
     /// The step that the leader's status calls durable.
     pub fn durable_step(&self) -> Step {
         let of = |node: Node| {

@@ -34,6 +34,7 @@ mod sections;
 mod seeds;
 mod slow_machines;
 mod staging;
+mod step_times;
 mod stops;
 mod stored_sums;
 mod trailing_sums;

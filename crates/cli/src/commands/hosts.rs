@@ -8,14 +8,15 @@ use std::{
 use serde::Serialize;
 use spareline_coordinator::status::{Condition, CordonedBy, Detail, Status, Suspect};
 
-use crate::{exit::Exit, options, runtime};
+use crate::{exit::Exit, options, runtime, table};
 
 const ROWS_MAX: usize = 20;
 
 /// Rank the machines by lateness and evictions, and show their cordons and differing versions
 ///
-/// LATE is by what part of a step a machine's gradient has come after the median group's, over about
-/// the last 20 steps. EVICTIONS are those of the whole run.
+/// LATE is by what part of a step a machine has come after the median group, over about the last 20
+/// steps. IN is the phase that it was slow in, and COST how long commits have waited for it.
+/// EVICTIONS are those of the whole run.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  spareline hosts --config run.toml")]
 pub struct Args {
@@ -51,14 +52,17 @@ impl Row {
         self.rank.is_some() || self.has(&[Hung, Down, Quarantined, Cordoned])
     }
 
-    fn cells(&self) -> [String; 7] {
-        let Suspect { machine, domain, worst_host, lateness, evictions, .. } = &self.figures;
+    fn cells(&self) -> [String; 9] {
+        let Suspect { machine, domain, worst_host, lateness, late_in, cost_s, evictions, .. } =
+            &self.figures;
         let hosts = Vec::from_iter(self.hosts.iter().map(|(it, count)| format!("{count} {it}")));
         [
             machine.clone(),
             domain.clone(),
             hosts.join(", "),
             format!("{:.0}%", 100.0 * lateness),
+            late_in.map(|it| it.name().into()).unwrap_or_default(),
+            late_in.map(|_| format!("{cost_s:.1} s")).unwrap_or_default(),
             evictions.to_string(),
             worst_host.clone().unwrap_or_default(),
             self.last_eviction.clone().unwrap_or_default(),
@@ -112,19 +116,20 @@ fn rows(status: &Status) -> Vec<Row> {
 }
 
 fn render(status: &Status, rows: &[Row], machines: usize) -> String {
-    let head =
-        ["MACHINE", "DOMAIN", "HOSTS", "LATE", "EVICTIONS", "WORST HOST", "ITS LAST EVICTION"];
-    let table =
-        Vec::from_iter([head.map(String::from)].into_iter().chain(rows.iter().map(Row::cells)));
-    let widths: [_; 7] =
-        std::array::from_fn(|nth| table.iter().map(|it| it[nth].len()).max().unwrap_or(0));
-    let line = |cells: &[String; 7]| {
-        let cells = cells.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
-        String::from_iter(cells).trim_end().to_owned()
-    };
+    let head = [
+        "MACHINE",
+        "DOMAIN",
+        "HOSTS",
+        "LATE",
+        "IN",
+        "COST",
+        "EVICTIONS",
+        "WORST HOST",
+        "ITS LAST EVICTION",
+    ];
     let mut lines = match rows {
         [] => vec![format!("none of the {machines} machines stands out; --all lists them")],
-        _ => table.iter().map(line).collect(),
+        _ => table::lines(head, rows.iter().map(Row::cells)),
     };
     if (1..machines).contains(&rows.len()) {
         lines.push(format!("and {} more; --all lists them", machines - rows.len()));
@@ -166,6 +171,7 @@ mod tests {
             hosts: from_value(json!(hosts.map(|(name, condition)| host(name, condition)))).unwrap(),
             suspects: from_value(json!([
                 {"machine": "m1", "domain": "rack1", "worst_host": "m1-0", "lateness": 0.15,
+                 "late_in": "load", "cost_s": 42.25,
                  "evictions": 0, "versions": "driver 575.2"},
                 {"machine": "m2", "domain": "rack1", "worst_host": "m2-0", "lateness": 0, "evictions": 2},
             ])).unwrap(),
@@ -181,9 +187,9 @@ mod tests {
         };
         let rows = Vec::from_iter(rows(&status).into_iter().filter(Row::stands_out));
         insta::assert_snapshot!(render(&status, &rows, 3), @r"
-        MACHINE  DOMAIN  HOSTS            LATE  EVICTIONS  WORST HOST  ITS LAST EVICTION
-        m2       rack1   1 hung, 1 spare  0%    2          m2-0        its work did not finish
-        m1       rack1   1 training       15%   0          m1-0
+        MACHINE  DOMAIN  HOSTS            LATE  IN    COST    EVICTIONS  WORST HOST  ITS LAST EVICTION
+        m2       rack1   1 hung, 1 spare  0%                  2          m2-0        its work did not finish
+        m1       rack1   1 training       15%   load  42.2 s  0          m1-0
         and 1 more; --all lists them
 
         m1 was cordoned by its health check after step 7: Xid 79

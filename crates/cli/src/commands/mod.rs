@@ -16,6 +16,7 @@ mod launch;
 mod log;
 mod machines;
 mod plan;
+mod profile;
 mod run;
 mod stacks;
 mod status;
@@ -41,6 +42,7 @@ pub enum Command {
     Status(status::Args),
     Log(log::Args),
     Hosts(hosts::Args),
+    Profile(profile::Args),
     Stacks(stacks::Args),
     #[command(flatten)]
     Machines(machines::Command),
@@ -73,6 +75,7 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::Log(args) => log::run(args),
             Self::Hosts(args) => hosts::run(args),
+            Self::Profile(args) => profile::run(args),
             Self::Stacks(args) => stacks::run(args),
             Self::Machines(command) => machines::run(command),
             Self::Steer(command) => steer::run(command),

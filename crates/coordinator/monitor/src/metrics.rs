@@ -166,9 +166,9 @@ impl Metrics {
         self.gauge("lateness_ratio", "By what part of a step the latest machine trails", lateness);
         let phases = Family::<[(&str, String); 2], Gauge<f64, AtomicU64>>::default();
         for it in &status.phases {
-            for (group, seconds) in [("median", it.median_s), ("slowest", it.slowest_s)] {
+            for (worker, seconds) in [("mean", it.mean_s), ("slowest", it.slowest_s)] {
                 phases
-                    .get_or_create(&[("phase", it.phase.clone()), ("group", group.into())])
+                    .get_or_create(&[("phase", it.phase.clone()), ("worker", worker.into())])
                     .set(seconds);
             }
         }

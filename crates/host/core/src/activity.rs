@@ -105,6 +105,11 @@ impl ActivityTracker {
         }
     }
 
+    /// How long the trainer has had its task.
+    pub fn task_time(&self, now: Now) -> Duration {
+        now.saturating_sub(self.began_at)
+    }
+
     /// Returns what the trainer last said about the task. Only a task that `has_succeeded` shows
     /// how long its phase takes.
     pub fn on_task_finished(&mut self, now: Now, has_succeeded: bool) -> TaskProgress {

@@ -222,6 +222,10 @@ pub struct TaskProgress {
     pub user_code: Duration,
     /// The time spent in [`ScriptPhase::LoadBatch`].
     pub load_batch: Duration,
+    /// The time spent on checksums since the pass has ended.
+    pub checks: Duration,
+    /// How long it took to connect to the other groups, if this exchange is the first on those connections.
+    pub connect: Option<Duration>,
     /// Whether the script takes long, but has lately called modules or moved data.
     pub is_at_work: bool,
 }

@@ -45,6 +45,23 @@ impl Progress {
         self.0.lock().held_up = time;
     }
 
+    /// Says that the pass has ended, and that the rest of the task is its checks.
+    pub fn begin_checks(&self) {
+        let counters = &mut *self.0.lock();
+        counters.is_checking = true;
+        counters.time_checks(Instant::now());
+    }
+
+    /// The checks have taken no longer than this. A device may have spent the rest on the pass.
+    pub fn limit_checks(&self, time: Duration) {
+        self.0.lock().checks_max = Some(time);
+    }
+
+    /// Sets [`TaskProgress::connect`].
+    pub fn set_connect_time(&self, time: Duration) {
+        self.0.lock().connect = Some(time);
+    }
+
     /// Says that the script is busy with work of its own, or with `None` that it no longer is.
     /// That time does not count against the task in flight.
     pub fn set_script_phase(&self, phase: Option<ScriptPhase>) {
@@ -91,17 +108,28 @@ struct Counters {
     user_code: Stopwatch,
     load_batch: Stopwatch,
     at_work_until: Option<Instant>,
+    is_checking: bool,
+    checks: Stopwatch,
+    checks_max: Option<Duration>,
+    connect: Option<Duration>,
 }
 
 impl Counters {
     fn begin_wait(&mut self, now: Instant) {
         self.waits = self.waits.saturating_add(1);
         self.blocked.set_running(now, true);
+        self.time_checks(now);
     }
 
     fn end_wait(&mut self, now: Instant) {
         self.waits = self.waits.saturating_sub(1);
         self.blocked.set_running(now, self.waits > 0);
+        self.time_checks(now);
+    }
+
+    /// A rank that waits for a slower one in a collective of the checks is not checking.
+    fn time_checks(&mut self, now: Instant) {
+        self.checks.set_running(now, self.is_checking && self.waits == 0 && self.script.is_none());
     }
 
     fn set_script_phase(&mut self, now: Instant, phase: Option<ScriptPhase>) {
@@ -109,6 +137,7 @@ impl Counters {
         self.script = phase.map(|phase| (phase, now));
         self.user_code.set_running(now, phase == Some(ScriptPhase::UserCode));
         self.load_batch.set_running(now, phase == Some(ScriptPhase::LoadBatch));
+        self.time_checks(now);
     }
 
     fn excuse_script(&mut self, now: Instant, longest: Duration) {
@@ -126,6 +155,7 @@ impl Counters {
 
     fn reset(&mut self, now: Instant) {
         (self.collectives, self.held_up) = (0, Duration::ZERO);
+        (self.is_checking, self.checks, self.checks_max, self.connect) = Default::default();
         for stopwatch in [&mut self.blocked, &mut self.user_code, &mut self.load_batch] {
             stopwatch.reset(now);
         }
@@ -144,6 +174,8 @@ impl Counters {
             script: self.script.map(|(phase, since)| (phase, now.saturating_duration_since(since))),
             user_code: self.user_code.read(now),
             load_batch: self.load_batch.read(now),
+            checks: self.checks.read(now).min(self.checks_max.unwrap_or(Duration::MAX)),
+            connect: self.connect,
             is_at_work: self.at_work_until.is_some_and(|until| now < until),
         }
     }
@@ -157,7 +189,10 @@ struct Stopwatch {
 
 impl Stopwatch {
     fn read(&self, now: Instant) -> Duration {
-        self.total + self.running_since.map_or(Duration::ZERO, |since| now - since)
+        self.total
+            + self
+                .running_since
+                .map_or(Duration::ZERO, |since| now.saturating_duration_since(since))
     }
 
     fn set_running(&mut self, now: Instant, is_running: bool) {

@@ -281,6 +281,21 @@ impl Host {
         self.progress.set_held_up(Duration::try_from_secs_f64(seconds).unwrap_or_default());
     }
 
+    /// Says that the pass has ended, and that the rest of the task is its checks.
+    fn begin_checks(&self) {
+        self.progress.begin_checks();
+    }
+
+    /// Says how long the device has needed for those checks.
+    fn limit_checks(&self, seconds: f64) {
+        self.progress.limit_checks(Duration::try_from_secs_f64(seconds).unwrap_or_default());
+    }
+
+    /// Says how long the lane of the exchange that is about to be answered took to connect.
+    fn set_connect_time(&self, seconds: f64) {
+        self.progress.set_connect_time(Duration::try_from_secs_f64(seconds).unwrap_or_default());
+    }
+
     /// Says that the script is in `"user_code"` or in `"load_batch"`, or with `None` in neither.
     fn set_script_phase(&self, phase: Option<&str>) -> PyResult<()> {
         let parse = |name| match name {

@@ -1,27 +1,15 @@
-//! What the leader gathers only for operators: who is late, what machines run, and where a host hung.
-//!
-//! A step costs it one update for each group, and none for a host.
+//! What the leader gathers only for operators: what machines run, and where a host hung.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use spareline_protocol::{Diagnosis, HostId, HostPhase, MachineId, Notice, PhaseTimes, one_line};
+use spareline_protocol::{Diagnosis, HostId, HostPhase, MachineId, Notice, one_line};
 
-use super::{View, context::Context, hosts::timing::median};
+use super::{View, context::Context};
 use crate::run_state::{Cause, Change, Entry, Role, RunState};
-
-/// The weight of the latest step in a host's lateness.
-const WEIGHT: f64 = 0.05;
-/// A host whose lateness is less than this part of a step is forgotten.
-const LATENESS_MIN: f64 = 0.001;
-const PRUNE_EVERY_STEPS: u64 = 64;
 
 /// A new leader begins without any.
 #[derive(Default)]
 pub struct Observations {
-    /// How many steps have been measured.
-    steps: u64,
-    /// A moving average for each host that was lately its group's slowest, and the step that it is of.
-    lateness: BTreeMap<HostId, (f64, u64)>,
     versions: BTreeMap<MachineId, Arc<str>>,
     /// How many machines have each.
     version_counts: BTreeMap<Arc<str>, usize>,
@@ -30,12 +18,6 @@ pub struct Observations {
 }
 
 impl Observations {
-    /// By what part of a step each host's gradient has lately come after the median group's.
-    pub fn lateness(&self) -> impl Iterator<Item = (HostId, f64)> {
-        let all_weights = 1.0 - faded((1.0, 0), self.steps);
-        self.lateness.iter().map(move |(&host, &it)| (host, faded(it, self.steps) / all_weights))
-    }
-
     /// The versions that most machines have.
     pub fn usual_versions(&self) -> Option<&str> {
         self.version_counts.iter().max_by_key(|it| it.1).map(|it| &**it.0)
@@ -46,30 +28,6 @@ impl Observations {
         let usual = self.usual_versions();
         let machines = self.versions.iter().take_while(|_| self.version_counts.len() > 1);
         machines.map(|(&machine, it)| (machine, &**it)).filter(move |it| Some(it.1) != usual)
-    }
-
-    /// Call this once a step has committed that moves no host, while its votes are still at hand.
-    pub(super) fn on_step(&mut self, view: View) {
-        let (run_state, step) = (view.run_state, view.timing().step.get());
-        let groups = run_state.participants().iter();
-        let passes = Vec::from_iter(groups.filter_map(|it| view.votes().slowest(it)));
-        let Some(usual) = median(passes.iter().map(|it| it.1)) else { return };
-        // A replay deals the work unevenly.
-        if step.is_zero() || run_state.position() < run_state.committed() {
-            return;
-        }
-        self.steps += 1;
-        for (slot, took) in passes {
-            let Some(host) = run_state.assignments().holder(slot) else { continue };
-            // One long batch must not outweigh a machine that is slow in every step.
-            let late =
-                ((took.as_secs_f64() - usual.as_secs_f64()) / step.as_secs_f64()).clamp(-1.0, 1.0);
-            let mean = self.lateness.entry(host).or_default();
-            *mean = (faded(*mean, self.steps) + WEIGHT * late, self.steps);
-        }
-        if self.steps.is_multiple_of(PRUNE_EVERY_STEPS) {
-            self.lateness.retain(|_, it| faded(*it, self.steps).abs() >= LATENESS_MIN);
-        }
     }
 
     pub(super) fn on_change(cx: &mut Context, change: &Change) {
@@ -109,11 +67,6 @@ impl Observations {
     }
 }
 
-/// What is left of an average at `step`, if the host has not been late since.
-fn faded((mean, of_step): (f64, u64), step: u64) -> f64 {
-    mean * (1.0 - WEIGHT).powi(i32::try_from(step - of_step).unwrap_or(i32::MAX))
-}
-
 impl View<'_> {
     /// How long the step in flight has waited for the script's own code, while that showed progress.
     pub fn evaluated(&self) -> Duration {
@@ -135,14 +88,6 @@ impl View<'_> {
             _ => activity.cancelled_for.is_some_and(|it| it > limit),
         };
         is_stuck && !activity.is_at_work
-    }
-
-    /// For each participating group, the longest that each phase has last taken on one of its hosts.
-    pub fn phase_times(&self) -> impl Iterator<Item = PhaseTimes> {
-        self.run_state.participants().iter().map(|group| {
-            let times = self.speakers(group).map(|host| self.activity(host).times);
-            times.fold(PhaseTimes::default(), PhaseTimes::longest)
-        })
     }
 }
 

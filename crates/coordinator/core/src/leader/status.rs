@@ -26,6 +26,11 @@ impl Leader {
         &self.observations
     }
 
+    /// Where the time of the latest steps went, and which hosts have delayed them.
+    pub fn timings(&self) -> &super::StepTimings {
+        &self.timings
+    }
+
     /// What a replay that cannot go on exactly is waiting for, and what an operator can do.
     pub fn impasse(&self, run_state: &RunState) -> Option<&Refusal> {
         self.recovery.impasse(run_state)

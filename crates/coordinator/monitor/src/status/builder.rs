@@ -14,6 +14,7 @@ use super::{
     Status, Stopping, TierStatus,
     hosts::{count_hosts, overdue_step},
     machines::{phase_times, rank_machines},
+    profile::profile,
 };
 use crate::timeline::Timeline;
 
@@ -94,8 +95,11 @@ impl StatusBuilder<'_> {
             let leader = coordinator.and_then(Coordinator::leader);
             // Launchers ask for the summary all the time.
             if matches!(detail, Detail::Hosts | Detail::Overview(_)) {
-                rank_machines(&mut status, run_state, leader.map(|it| it.observations()));
-                status.phases = self.view(run_state).map(phase_times).unwrap_or_default();
+                rank_machines(&mut status, run_state, leader);
+                status.phases = leader.map(|it| phase_times(it.timings())).unwrap_or_default();
+            }
+            if let (Detail::Profile(steps), Some(leader)) = (detail, leader) {
+                status.profile = profile(run_state, leader.timings(), steps as usize);
             }
             status.checkpoints.is_store_outdated |=
                 spec.store.is_some() && leader.is_some_and(|it| it.has_unlogged_loss(run_state));

@@ -1,12 +1,12 @@
 //! The machines that an operator should look at first, and where the time of a step goes.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use spareline_coordinator_core::{
-    leader::{Observations, View},
+    leader::{Leader, Observations, StepTimings},
     run_state::RunState,
 };
-use spareline_protocol::{HostId, HostPhase, MachineId};
+use spareline_protocol::{HostId, MachineId, StepPhase};
 
 use super::{PhaseTime, Status, Suspect};
 
@@ -18,18 +18,12 @@ const LATENESS_PER_EVICTION: f64 = 0.01;
 /// A host that was evicted as too slow has no lateness until it works again. It weighs this much
 /// more, so that the noise of healthy hosts does not hide it.
 const LATENESS_OF_A_STRAGGLER: f64 = 0.1;
-const PHASES: [(HostPhase, &str); 6] = [
-    (HostPhase::LoadBatch, "load_batch"),
-    (HostPhase::Compute, "compute"),
-    (HostPhase::Reduce, "reduce"),
-    (HostPhase::Snapshot, "snapshot"),
-    (HostPhase::Update, "update"),
-    (HostPhase::UserCode, "user_code"),
-];
 
 #[derive(Clone, Copy, Default)]
 struct Figures {
     lateness: f64,
+    /// By [`StepPhase`], what its delays have cost.
+    costs: [Duration; StepPhase::ALL.len()],
     evictions: u32,
     is_straggler: bool,
 }
@@ -42,21 +36,26 @@ impl Figures {
     }
 }
 
-/// Fills in the suspects, the versions and the cordons. Only a leader has `observations`.
-pub fn rank_machines(
-    status: &mut Status,
-    run_state: &RunState,
-    observations: Option<&Observations>,
-) {
+/// Fills in the suspects, the versions and the cordons. Only a `leader` knows the first two in full.
+pub fn rank_machines(status: &mut Status, run_state: &RunState, leader: Option<&Leader>) {
+    let observations = leader.map(Leader::observations);
     let assignments = run_state.assignments();
     let mut hosts = BTreeMap::<HostId, Figures>::new();
     for (&host, &count) in run_state.annals().faults_by_host() {
         let is_straggler = assignments.slowness(host).is_some_and(|it| it.retried_after.is_none());
-        hosts.insert(host, Figures { lateness: 0.0, evictions: count, is_straggler });
+        hosts.insert(host, Figures { evictions: count, is_straggler, ..Figures::default() });
     }
-    let lateness = observations.into_iter().flat_map(Observations::lateness);
-    for (host, lateness) in lateness.filter(|it| it.1 >= LATENESS_MIN) {
-        hosts.entry(host).or_default().lateness = lateness;
+    // The ranks of a slow machine take turns at being their group's slowest, so they count together.
+    let accounts =
+        Vec::from_iter(leader.into_iter().flat_map(|it| it.timings().ledger().accounts()));
+    let crew =
+        |host| (assignments.host(host).machine, assignments.host(host).slot().map(|it| it.group));
+    let mut crews = BTreeMap::<_, f64>::new();
+    accounts.iter().for_each(|(host, it)| *crews.entry(crew(*host)).or_default() += it.lateness);
+    crews.retain(|_, lateness| *lateness >= LATENESS_MIN);
+    for (host, account) in accounts.into_iter().filter(|it| crews.contains_key(&crew(it.0))) {
+        let figures = hosts.entry(host).or_default();
+        (figures.lateness, figures.costs) = (account.lateness, account.costs);
     }
     let versions =
         BTreeMap::from_iter(observations.into_iter().flat_map(Observations::unusual_versions));
@@ -65,7 +64,8 @@ pub fn rank_machines(
     for (&host, own) in &hosts {
         let (all, worst) = machines.entry(assignments.host(host).machine).or_default();
         *all = Figures {
-            lateness: all.lateness.max(own.lateness),
+            lateness: all.lateness.max(crews.get(&crew(host)).copied().unwrap_or_default()),
+            costs: std::array::from_fn(|nth| all.costs[nth] + own.costs[nth]),
             evictions: all.evictions + own.evictions,
             is_straggler: all.is_straggler || own.is_straggler,
         };
@@ -76,11 +76,17 @@ pub fn rank_machines(
     status.suspects.extend(ranked.into_iter().take(SUSPECTS_MAX).map(
         |(machine, (figures, worst))| {
             let (domain, name) = names[machine.index()];
+            let cost: Duration = figures.costs.iter().sum();
             Suspect {
                 machine: name.into(),
                 domain: assignments.domain_name(domain).into(),
                 worst_host: worst.map(|it| assignments.host(it).name.clone()),
                 lateness: figures.lateness,
+                late_in: StepPhase::ALL
+                    .into_iter()
+                    .max_by_key(|&it| figures.costs[it as usize])
+                    .filter(|_| !cost.is_zero()),
+                cost_s: cost.as_secs_f64(),
                 evictions: figures.evictions,
                 versions: versions.get(&machine).map(|&it| it.into()),
             }
@@ -90,18 +96,15 @@ pub fn rank_machines(
     status.cordons = run_state.cordons().iter().cloned().collect();
 }
 
-/// What the hosts' latest heartbeats say about the phases that they have been through.
-pub(super) fn phase_times(view: View) -> Vec<PhaseTime> {
-    let groups = Vec::from_iter(view.phase_times());
-    let of = |(phase, name): (_, &str)| {
-        let mut times = Vec::from_iter(groups.iter().filter_map(|it| it.get(phase)));
-        times.sort_unstable();
-        let (slowest, median) = (times.last()?, times[(times.len() - 1) / 2]);
+/// The phases of the latest step whose times are all known.
+pub(super) fn phase_times(timings: &StepTimings) -> Vec<PhaseTime> {
+    let step = timings.steps().iter().rfind(|it| it.is_complete());
+    let of = |phase: StepPhase| {
         Some(PhaseTime {
-            phase: name.into(),
-            median_s: median.as_secs_f64(),
-            slowest_s: slowest.as_secs_f64(),
+            phase: phase.name().into(),
+            mean_s: step?.mean.get(phase).as_secs_f64(),
+            slowest_s: step?.longest[phase as usize].map_or(0.0, |it| it.0.as_secs_f64()),
         })
     };
-    PHASES.into_iter().filter_map(of).collect()
+    StepPhase::ALL.into_iter().filter_map(of).collect()
 }

@@ -3,12 +3,15 @@
 pub mod builder;
 pub mod hosts;
 pub mod machines;
+mod profile;
 
 use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::run_state::{Cause, CheckCounts, SkippedBatch};
 pub use spareline_coordinator_core::run_state::{Cordon, CordonedBy};
-use spareline_protocol::{Generation, GroupId, Origin, PlanEvent, RunEnd, Slot, Step};
+use spareline_protocol::{Generation, GroupId, Origin, PlanEvent, RunEnd, Slot, Step, StepPhase};
 use strum::{Display, IntoStaticStr, VariantArray};
+
+pub use self::profile::{Laggard, PhaseProfile, Profile, Reached, TimeUse, Timetable};
 
 /// One coordinator's view of the run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -110,6 +113,8 @@ pub struct Status {
     pub cordons: Vec<Cordon>,
     /// How long each phase of a step has last taken.
     pub phases: Vec<PhaseTime>,
+    /// Where the time of the latest steps went. Only a leader has it, and only at [`Detail::Profile`].
+    pub profile: Option<Profile>,
     /// The batches that were skipped.
     pub skipped: Skipped,
     /// How many batches were recomputed to check a machine, and what came of that.
@@ -211,6 +216,8 @@ pub enum Detail {
     HostsAfter(u32),
     /// What the page draws: all hosts of a small run, and of a large one those of this group.
     Overview(Option<GroupId>),
+    /// The summary, with the profile of this many of the latest steps.
+    Profile(u32),
 }
 
 /// What a run is doing, as operators are shown it.
@@ -420,22 +427,27 @@ pub struct Suspect {
     pub domain: String,
     /// The one of its hosts that counts most against it.
     pub worst_host: Option<String>,
-    /// By what part of a step its gradient has lately come after the median group's.
+    /// By what part of a step it has lately come after the median group.
     pub lateness: f64,
+    /// The phase in which its delays have cost most.
+    pub late_in: Option<StepPhase>,
+    /// For how long commits have waited for it, since it began to stand out under this leader.
+    #[serde(default)]
+    pub cost_s: f64,
     /// How often its hosts were evicted in the whole run.
     pub evictions: u32,
     /// What it has in the place of [`Status::versions`], if it differs.
     pub versions: Option<String>,
 }
 
-/// How long one phase of a step took when the groups last went through it.
+/// How long one phase of a step took in a recent step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PhaseTime {
     /// The phase's name.
     pub phase: String,
-    /// On the slowest host of the median group.
-    pub median_s: f64,
-    /// On the slowest host of all.
+    /// The mean over the workers.
+    pub mean_s: f64,
+    /// On the slowest worker.
     pub slowest_s: f64,
 }
 

@@ -1,6 +1,6 @@
 //! Then the host does whatever follows from all that it knows, no matter what the event was.
 
-use spareline_protocol::{Generation, Now, Reception, Request, SaveBudget, TroubleKind};
+use spareline_protocol::{Generation, Now, Reception, Request, SaveBudget, StepPhase, TroubleKind};
 
 use super::Host;
 use super::SAVE_BUFFER_BYTES_MIN;
@@ -44,11 +44,28 @@ impl Host {
         if self.trainer.is_idle() {
             self.activity.set_waiting(now, self.waiting());
         }
+        let round = (self.view.round.generation, self.view.round.step);
+        self.step.stopwatch.observe(now, round, self.phase_after_pass());
+        if !self.view.is_participant() {
+            self.step.stopwatch.hold();
+        }
         if (!self.slice.has_update_ready() || self.is_stuck(now) || self.lifecycle.is_failing())
             && let Some(ending) = self.lifecycle.end()
         {
             self.out.extend(self.final_state());
             self.out.push(Effect::End(ending));
+        }
+    }
+
+    fn phase_after_pass(&self) -> Option<StepPhase> {
+        match self.step.stage()? {
+            Stage::Computing => None,
+            Stage::Reducing => Some(StepPhase::Exchange),
+            Stage::Reduced if self.stored_sums.vote_delayed_until().is_some() => {
+                Some(StepPhase::Disk)
+            }
+            Stage::Reduced => Some(StepPhase::Standby),
+            Stage::Voted => Some(StepPhase::Commit),
         }
     }
 
@@ -217,7 +234,7 @@ impl Host {
     fn vote(&mut self, now: Now) {
         if let (Some(slot), Some(state)) = (self.view.active_slot(), self.slice.verified())
             && let Some(vote) =
-                self.step.cast_vote(slot, state.digest, self.transfers.has_sent(&self.view))
+                self.step.cast_vote(now, slot, state.digest, self.transfers.has_sent(&self.view))
         {
             // A relay sends its batch with the last vote, and a replayed step needs this report too.
             self.send_report(now, false);

@@ -5,7 +5,8 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use spareline_protocol::{
     Assignment, CheckpointCommand, Ending, Incarnation, LogId, Notice, Now, PassOutcome, Peer,
-    PeerMessage, Rank, Request, Round, ShortCommit, StepRecord, StoredBlock, Timeouts, TroubleKind,
+    PeerMessage, Rank, Request, Round, ShortCommit, StepRecord, StoredBlock, SumDiskEvent,
+    Timeouts, TroubleKind,
 };
 
 use super::Host;
@@ -75,7 +76,15 @@ impl Host {
             Event::ReducedBlock(round, block, bytes) => {
                 self.slice.guesses.on_reduced(round, block, bytes, out)
             }
-            Event::SumDisk(event) => self.stored_sums.on_disk_event(now, &self.view, event, out),
+            Event::SumDisk(event) => {
+                if let SumDiskEvent::Written { file, .. } = event
+                    && self.view.active_slot().is_some_and(|it| it.rank == file.rank)
+                    && file.generation == self.view.round.generation
+                {
+                    self.step.stopwatch.on_synced(now, file.step);
+                }
+                self.stored_sums.on_disk_event(now, &self.view, event, out)
+            }
             Event::Leave => self.lifecycle.request_leave(),
             Event::Diagnosis(it) => self.control.send(Request::Diagnosis(it), out),
             Event::UpdateFailed(step, why) => {
@@ -410,12 +419,13 @@ impl Host {
     fn on_done(&mut self, now: Now, done: Done) {
         let Some(task) = self.trainer.finish(now, &done) else { return };
         let is_cancelled = matches!(task.status, Status::Cancelled(_));
+        let took = self.activity.task_time(now);
         let progress = self.activity.on_task_finished(
             now,
             !is_cancelled
                 && !matches!(done, Done::Failed | Done::Raised | Done::SourceDown | Done::Deferred),
         );
-        self.step.charge(task.job, &progress);
+        self.step.charge(task.job, took, &progress);
         if let Err(reason) = self.on_answer(now, task, done) {
             self.discard(reason);
         }

@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use spareline_protocol::{GroupId, GroupSet, Now, Part, PassId, PassOutcome, Passes, Step};
+use spareline_protocol::{
+    GroupId, GroupSet, Now, Part, PassId, PassOutcome, Passes, Step, StepPhase, StepTimes,
+};
 
 use crate::{task::Purpose, view::ClusterView};
 
@@ -26,14 +28,10 @@ pub struct Gradients {
     pub took: Option<Duration>,
     /// The part of that which came before `requested_at`, if the host was then given a further batch.
     pub took_before: Duration,
-    /// The previous step's update waits for a snapshot, and how long that has delayed this step.
+    /// The previous step's update waits for a snapshot.
     waits_for_snapshot: bool,
-    pub snapshot_delay: Duration,
-    /// The time that the trainer has spent in the script's own code, in its data loader, and behind
-    /// the exchange with slower groups.
-    pub excused: Duration,
-    /// The time that the passes have spent blocked in collectives.
-    pub blocked: Duration,
+    /// What is known of the phases within `took`. The rest of it is the pass.
+    pub times: StepTimes,
 }
 
 impl Gradients {
@@ -48,9 +46,7 @@ impl Gradients {
             took: None,
             took_before: Duration::ZERO,
             waits_for_snapshot: false,
-            snapshot_delay: Duration::ZERO,
-            excused: Duration::ZERO,
-            blocked: Duration::ZERO,
+            times: StepTimes::default(),
         }
     }
 
@@ -71,8 +67,22 @@ impl Gradients {
 
     pub fn set_waiting_for_snapshot(&mut self, now: Now, is_waiting: bool) {
         if std::mem::replace(&mut self.waits_for_snapshot, is_waiting) {
-            self.snapshot_delay = now.saturating_sub(self.requested_at);
+            self.times.set(StepPhase::Snapshot, now.saturating_sub(self.requested_at));
         }
+    }
+
+    /// Divides `took` among its phases. Should those overlap, the ones that excuse the machine count first.
+    pub fn phases(&self) -> StepTimes {
+        use StepPhase::{Checks, Collectives, HeldUp, Load, Pass, Script, Snapshot, Update};
+        let mut left = self.took.unwrap_or_default();
+        let share = |phase| {
+            let time = if phase == Pass { left } else { left.min(self.times.get(phase)) };
+            left -= time;
+            (phase, time)
+        };
+        StepTimes::from_iter(
+            [Snapshot, Script, Load, HeldUp, Collectives, Update, Checks, Pass].map(share),
+        )
     }
 
     pub fn note_outcome(&mut self, group: GroupId, purpose: Purpose, outcome: PassOutcome) {

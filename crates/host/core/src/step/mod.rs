@@ -9,13 +9,14 @@ mod gradients;
 mod host_exchange;
 mod participants;
 mod roster;
+mod stopwatch;
 
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use spareline_protocol::{
     Digest, Generation, GroupId, Incarnation, Now, PassId, PassOutcome, Passes, Peer, PeerMessage,
-    Slot, Step, StepRecord, TroubleKind, Vote,
+    Slot, Step, StepPhase, StepRecord, TroubleKind, Vote,
 };
 
 pub use self::{
@@ -29,6 +30,7 @@ use self::{
     early_frames::{EarlyFrames, Frame},
     gradients::Gradients,
     roster::RosterAnnouncer,
+    stopwatch::Stopwatch,
 };
 use super::{
     io::Effect,
@@ -45,6 +47,7 @@ pub struct CurrentStep {
     /// `None` if the trainer exchanges gradients itself, as PyTorch does.
     host_exchange: Option<Box<dyn HostExchange>>,
     rosters: RosterAnnouncer,
+    pub stopwatch: Stopwatch,
     /// What the runtime was last told with [`Effect::Exchanging`].
     holds_link: bool,
 }
@@ -189,15 +192,25 @@ impl CurrentStep {
         self.gradients.iter_mut().for_each(|it| it.set_waiting_for_snapshot(now, is_waiting));
     }
 
-    /// Notes how a finished task has spent its time, so that the vote can say which part of the
-    /// step was no fault of this machine.
-    pub fn charge(&mut self, job: Job, progress: &TaskProgress) {
+    /// Notes how a finished task has spent the time that it `took`, for the vote.
+    pub fn charge(&mut self, job: Job, took: Duration, progress: &TaskProgress) {
+        progress.connect.into_iter().for_each(|it| self.stopwatch.on_connected(it));
         let Some(gradients) = self.gradients.as_mut().filter(|it| it.took.is_none()) else {
             return;
         };
-        gradients.excused += progress.script_time() + progress.held_up;
-        if matches!(job, Job::Compute(pass, ..) if pass == gradients.passes.id) {
-            gradients.blocked += progress.blocked;
+        let times = &mut gradients.times;
+        times.add(StepPhase::Script, progress.user_code);
+        times.add(StepPhase::Load, progress.load_batch);
+        times.add(StepPhase::HeldUp, progress.held_up);
+        let own = took.saturating_sub(progress.script_time());
+        match job {
+            Job::Compute(pass, ..) if pass == gradients.passes.id => {
+                times.add(StepPhase::Collectives, progress.blocked);
+                times.add(StepPhase::Checks, progress.checks);
+            }
+            Job::Apply(_) => times.add(StepPhase::Update, own),
+            Job::Verify => times.add(StepPhase::Checks, own),
+            _ => {}
         }
     }
 
@@ -327,10 +340,15 @@ impl CurrentStep {
     }
 
     /// Votes for the staged sum. `digest` is that of the state that the gradient was computed from.
-    pub fn cast_vote(&mut self, slot: Slot, digest: Digest, has_transferred: bool) -> Option<Vote> {
+    pub fn cast_vote(
+        &mut self,
+        now: Now,
+        slot: Slot,
+        digest: Digest,
+        has_transferred: bool,
+    ) -> Option<Vote> {
         let attempt = self.attempt.as_mut().filter(|it| it.stage() == Stage::Reduced)?;
         let (gradients, (generation, step)) = (self.gradients.as_ref()?, attempt.round);
-        let took = gradients.took.unwrap_or_default();
         // Only a report says which part has met the end of a stream, so the leader must wait for that.
         let own =
             gradients.passes.own_outcome(slot.group).filter(|_| !gradients.passes.has_met_end());
@@ -341,9 +359,7 @@ impl CurrentStep {
             norm_squared: attempt.reduced().map_or(0.0, |it| it.norm_squared),
             summary: own.and_then(PassOutcome::summary),
             loss: gradients.loss,
-            took,
-            excused: took.min(gradients.snapshot_delay + gradients.excused),
-            blocked: took.min(gradients.blocked),
+            times: self.stopwatch.on_vote(now, attempt.round, gradients.phases()),
             waited: attempt.straggler(),
             stop_asked_in: gradients.stop_asked_in,
             has_transferred,
@@ -445,7 +461,7 @@ mod tests {
         work(&mut step, &view(&[0], 5));
         finish_exchange(&mut step);
         assert!(step.take_committed(&commit).is_none());
-        step.cast_vote(SLOT, DIGEST, false).unwrap();
+        step.cast_vote(ms(0), SLOT, DIGEST, false).unwrap();
         assert!(
             step.take_committed(&StepRecord { generation: Generation(2), ..commit.clone() })
                 .is_none()

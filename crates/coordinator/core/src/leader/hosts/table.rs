@@ -37,6 +37,8 @@ pub(crate) struct HostTable {
     /// By [`GroupId`].
     groups: Vec<GroupSummary>,
     votes: Votes,
+    /// Those of the round before, until their times have been read.
+    former_votes: Option<Votes>,
     pub(super) latest_votes: LatestVotes,
     once_signalled: BTreeSet<HostId>,
     /// By rank.
@@ -72,6 +74,7 @@ impl HostTable {
             groups: run_state.spec().group_ids().map(summary).collect(),
             sessions,
             votes: Votes::new(run_state),
+            former_votes: None,
             latest_votes: LatestVotes::default(),
             once_signalled: BTreeSet::new(),
             sent_lanes: vec![SentLane::default(); run_state.spec().hosts_per_group as usize],
@@ -373,7 +376,11 @@ impl HostTable {
     }
 
     pub fn begin_round(&mut self, run_state: &RunState) {
-        self.votes = Votes::new(run_state);
+        self.former_votes = Some(std::mem::replace(&mut self.votes, Votes::new(run_state)));
+    }
+
+    pub fn take_former_votes(&mut self) -> Option<Votes> {
+        self.former_votes.take()
     }
 
     pub fn quarantine(&mut self, now: Now, host: HostId, steps: u32) {

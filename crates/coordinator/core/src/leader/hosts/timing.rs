@@ -101,6 +101,8 @@ pub(crate) struct TimingStats {
     pub step_began_at: Now,
     /// When the current round of that step began.
     pub round_began_at: Now,
+    /// When the latest commit was proposed.
+    pub commit_proposed_at: Now,
     /// For operators: how long that step has waited for evaluations in all its rounds, and until when that is counted.
     evaluated: (Duration, Now),
     /// How old the round was when this leader took office. An evaluation that still goes on has taken that time.

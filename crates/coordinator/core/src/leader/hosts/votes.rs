@@ -139,6 +139,17 @@ impl Votes {
         self.by_group.iter().filter_map(|votes| votes.tally)
     }
 
+    /// The sections that have voted.
+    pub fn sections(&self) -> impl Iterator<Item = &SectionVote> {
+        self.by_group.iter().flat_map(|it| &it.sections).filter_map(|it| it.vote.as_ref())
+    }
+
+    /// Those of one group.
+    pub fn sections_of(&self, group: GroupId) -> impl Iterator<Item = &SectionVote> {
+        let sections = self.by_group.get(group.index()).into_iter().flat_map(|it| &it.sections);
+        sections.filter_map(|it| it.vote.as_ref())
+    }
+
     /// The section that has this rank in each group, with the rank's place in it.
     fn lane(&self, rank: Rank) -> impl Iterator<Item = (GroupId, &Section, usize)> + Clone {
         let (nth, place) = (rank.index() / self.section_ranks, rank.index() % self.section_ranks);

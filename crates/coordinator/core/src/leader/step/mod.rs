@@ -240,6 +240,7 @@ impl StepInFlight {
             timing.end_exchange(run_state.participants());
             timing.end_step(took);
         }
+        cx.hosts.timing.commit_proposed_at = now;
         faults.note_step(cx);
 
         let (view, votes) = (cx.hosts.view(now, run_state), cx.hosts.votes());

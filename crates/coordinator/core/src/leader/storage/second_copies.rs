@@ -7,7 +7,7 @@
 //! One disk must not set the pace in that way. The time for which a few disks alone hold up commits is their
 //! *debt*. A disk whose debt exceeds `sum_write_s` is no longer waited for, and loses its stripe.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{Generation, HostId, Now, Step};
 
@@ -24,6 +24,8 @@ pub(super) struct DiskDebts {
     cleared_at: BTreeMap<HostId, Now>,
     /// The few hosts that alone have held up this round since that time.
     open: Option<((Step, Generation), Now, Vec<HostId>)>,
+    /// Each host's share of those waits, since the last commit.
+    pub waits: BTreeMap<HostId, Duration>,
 }
 
 impl DiskDebts {
@@ -33,7 +35,9 @@ impl DiskDebts {
         let round = (run_state.position(), run_state.generation());
         if let Some((_, since, hosts)) = self.open.take().filter(|it| it.0 == round) {
             self.cleared_at.retain(|_, at| *at > since);
-            for host in hosts {
+            for &host in &hosts {
+                *self.waits.entry(host).or_default() +=
+                    now.saturating_sub(since) / hosts.len() as u32;
                 *self.cleared_at.entry(host).or_insert(since) +=
                     now.saturating_sub(since) * FORGIVENESS_DIVISOR;
             }

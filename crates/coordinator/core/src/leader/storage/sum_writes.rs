@@ -244,6 +244,11 @@ impl SumWrites {
         self.debts.observe(view, Vec::from_iter(behind));
     }
 
+    /// For how long each of a few disks has held up the step that has just committed.
+    pub fn take_disk_waits(&mut self) -> Vec<(HostId, Duration)> {
+        Vec::from_iter(std::mem::take(&mut self.debts.waits))
+    }
+
     /// Whether the round in flight must not commit yet, although every participant has voted.
     pub fn delays_commit(&self, view: View) -> bool {
         // A vote shows that its host has reported the step before. Those that have left do not vote.

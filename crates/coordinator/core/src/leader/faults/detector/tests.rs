@@ -3,7 +3,7 @@
 use spareline_protocol::{
     Blocker, BuiltModel, Check, Digest, GroupId, GroupSet,
     HostPhase::{self, *},
-    NeedsGroup, Request, Step, Vote,
+    NeedsGroup, Request, Step, StepPhase, StepTimes, Vote,
 };
 
 use super::{
@@ -82,9 +82,11 @@ fn vote(cluster: &Cluster, took_ms: u64, excused_ms: u64, blocked_ms: u64) -> Vo
         norm_squared: 0.0,
         summary: None,
         loss: None,
-        took: ms(took_ms),
-        excused: ms(excused_ms),
-        blocked: ms(blocked_ms),
+        times: StepTimes::from_iter([
+            (StepPhase::Load, ms(excused_ms)),
+            (StepPhase::Collectives, ms(blocked_ms)),
+            (StepPhase::Pass, ms(took_ms - excused_ms - blocked_ms)),
+        ]),
         waited: None,
         stop_asked_in: None,
         has_transferred: false,

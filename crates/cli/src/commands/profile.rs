@@ -1,0 +1,158 @@
+//! `spareline profile`: where the time of the latest steps went.
+
+use std::io::{self, Write};
+
+use anyhow::bail;
+use spareline_coordinator::status::{Detail, Profile, Timetable};
+use spareline_protocol::{Milestone, Refusal, StepPhase};
+
+use crate::{exit::Exit, options, runtime, table};
+
+/// Show where the time of the latest steps went, and who was last
+///
+/// Every worker always times its phases, so this needs no setting and does not slow the run. Times count
+/// from the previous step's commit.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  spareline profile --config run.toml --steps 20")]
+pub struct Args {
+    #[command(flatten)]
+    cluster: options::Cluster,
+    /// How many of the latest steps to show, at most 100
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=100))]
+    steps: u32,
+    /// Print JSON, with times in seconds
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<Exit> {
+    let status = runtime::block_on(async {
+        Ok(args.cluster.client()?.current_status(Detail::Profile(args.steps)).await?)
+    })?;
+    let Some(profile) = status.profile else {
+        bail!(Refusal::new(
+            "the leading coordinator has not yet seen two steps commit in a row",
+            "try again once the run trains; `spareline status` shows what it is doing",
+        ));
+    };
+    let text = if args.json { serde_json::to_string(&profile)? } else { render(&profile) };
+    writeln!(io::stdout().lock(), "{text}")?;
+    Ok(Exit::Success)
+}
+
+fn ms(seconds: f64) -> String {
+    format!("{:.1}", 1000.0 * seconds)
+}
+
+fn render(profile: &Profile) -> String {
+    let Profile { first_step, steps, workers, typical, slowest_step, slowest, .. } = profile;
+    let head = format!(
+        "{steps} steps from step {first_step} on {workers} workers, in ms: a typical one took {}, \
+         and the slowest, step {slowest_step}, took {}",
+        ms(typical.step_s),
+        ms(slowest.step_s)
+    );
+    let parts =
+        [vec![head], milestones(profile), uses(profile), beside(profile), laggards(profile)];
+    Vec::from_iter(parts.iter().filter(|it| !it.is_empty()).map(|it| it.join("\n"))).join("\n\n")
+}
+
+fn milestones(profile: &Profile) -> Vec<String> {
+    let row = |milestone| {
+        let cells = |table: &Timetable| {
+            let row = table.milestones.iter().find(|it| it.milestone == milestone)?;
+            Some([row.half_s, row.p90_s, row.last_s].map(ms))
+        };
+        let name = match milestone {
+            Milestone::Updated => "previous update",
+            Milestone::Loaded => "batch loaded",
+            Milestone::Computed => "pass",
+            Milestone::Checked => "checks",
+            Milestone::Exchanged => "exchange",
+            Milestone::Voted => "vote",
+            Milestone::Synced => "sum on disk",
+            Milestone::Committed => "commit heard",
+        };
+        let ([a, b, c], [d, e, f]) =
+            (cells(&profile.typical)?, cells(&profile.slowest).unwrap_or_default());
+        Some([name.into(), a, b, c, d, e, f])
+    };
+    let head = ["FINISHED BY", "HALF", "90%", "LAST", "SLOWEST STEP: HALF", "90%", "LAST"];
+    table::lines(head, Milestone::ALL.into_iter().filter_map(row))
+}
+
+fn uses(profile: &Profile) -> Vec<String> {
+    let all: f64 = profile.uses.iter().map(|it| it.mean_s).sum();
+    let rows = profile.uses.chunk_by(|a, b| a.kind == b.kind).map(|uses| {
+        let total: f64 = uses.iter().map(|it| it.mean_s).sum();
+        let shown = uses.iter().filter(|it| ms(it.mean_s) != ms(0.0));
+        let parts = Vec::from_iter(shown.map(|it| format!("{} {}", it.what, ms(it.mean_s))));
+        [uses[0].kind.clone(), ms(total), format!("{:.1}%", 100.0 * total / all), parts.join(", ")]
+    });
+    table::lines(["THE MEAN WORKER", "TIME", "SHARE", "ON WHAT"], rows)
+}
+
+/// The times that overlap with the others.
+fn beside(profile: &Profile) -> Vec<String> {
+    let lines = profile.phases.iter().filter_map(|it| {
+        let what = match it.phase {
+            StepPhase::Sync => "a sync of the gradient log",
+            StepPhase::Connect => "the latest connection between the groups",
+            _ => return None,
+        };
+        let (mean, longest) = (ms(it.mean_s), ms(it.longest_s));
+        Some(format!("{what} took {mean} on average, and {longest} at most, in {}", it.longest_in))
+    });
+    lines.collect()
+}
+
+fn laggards(profile: &Profile) -> Vec<String> {
+    let rows = profile.last.iter().map(|it| {
+        let each = ms(it.cost_s / it.steps as f64);
+        [it.host.clone(), it.machine.clone(), it.steps.to_string(), it.phase.name().into(), each]
+    });
+    let head = ["LAST HOST", "MACHINE", "STEPS", "SLOW IN", "DELAY A STEP"];
+    if profile.last.is_empty() { Vec::new() } else { table::lines(head, rows) }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn a_profile_shows_the_tail_the_shares_and_who_was_last() {
+        let table = |last_s| {
+            json!({"step_s": last_s + 0.01, "milestones": [
+                {"milestone": "computed", "half_s": 1.0, "p90_s": 1.02, "last_s": last_s},
+            ]})
+        };
+        let profile = json!({
+            "first_step": 7, "steps": 20, "workers": 48, "slowest_step": 9,
+            "typical": table(1.25), "slowest": table(1.5),
+            "uses": [
+                {"kind": "computing", "what": "the pass", "mean_s": 1.0},
+                {"kind": "waiting", "what": "the data loader", "mean_s": 0.0},
+                {"kind": "waiting", "what": "slower groups", "mean_s": 0.25},
+            ],
+            "phases": [{"phase": "sync", "mean_s": 0.004, "longest_s": 0.25, "longest_in": "g1r0".parse::<spareline_protocol::Slot>().unwrap()}],
+            "last": [{"host": "m3-0", "machine": "m3", "phase": "pass", "steps": 19, "cost_s": 4.37}],
+        });
+        insta::assert_snapshot!(render(&from_value(profile).unwrap()), @r"
+        20 steps from step 7 on 48 workers, in ms: a typical one took 1260.0, and the slowest, step 9, took 1510.0
+
+        FINISHED BY  HALF    90%     LAST    SLOWEST STEP: HALF  90%     LAST
+        pass         1000.0  1020.0  1250.0  1000.0              1020.0  1500.0
+
+        THE MEAN WORKER  TIME    SHARE  ON WHAT
+        computing        1000.0  80.0%  the pass 1000.0
+        waiting          250.0   20.0%  slower groups 250.0
+
+        a sync of the gradient log took 4.0 on average, and 250.0 at most, in g1r0
+
+        LAST HOST  MACHINE  STEPS  SLOW IN  DELAY A STEP
+        m3-0       m3       19     pass     230.0
+        ");
+    }
+}

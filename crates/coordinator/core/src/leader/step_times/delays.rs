@@ -1,0 +1,137 @@
+//! Which hosts one commit has waited for, in which phase, and for how long.
+//!
+//! Groups wait for each other twice in a step: in the exchange, for the last gradient, and in the commit, for
+//! the last vote. At each point a group is compared with the median group, so that what all share counts
+//! against nobody. The first delay is that of the group's busiest rank, since its other ranks were only
+//! blocked. The second is that of the rank which voted last.
+
+use std::time::Duration;
+
+use spareline_protocol::{GroupId, HostId, Rank, Slot, StepPhase, StepTimes};
+
+use crate::{
+    leader::hosts::{timing::median, votes::Votes},
+    run_state::RunState,
+};
+
+/// How late one host was in one step.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Delay {
+    /// The host.
+    pub host: HostId,
+    /// The phase in which it took most beyond its peers.
+    pub phase: StepPhase,
+    /// The seconds by which its group came after the median group. It is negative for an early one.
+    pub late_s: f64,
+    /// Its share of the commit's delay. While several groups are late, each bears an equal part of the wait.
+    pub cost: Duration,
+    /// How much sooner the step would have committed if only this host had been on time.
+    pub alone: Duration,
+}
+
+impl Delay {
+    /// A wait for this host and no other.
+    pub(super) fn of(host: HostId, phase: StepPhase, time: Duration) -> Self {
+        Self { host, phase, late_s: time.as_secs_f64(), cost: time, alone: time }
+    }
+}
+
+/// When a group came to a point of the step, and the rank that it had waited for.
+#[derive(Clone, Copy)]
+struct Arrival<'a> {
+    at: Duration,
+    slot: Slot,
+    times: &'a StepTimes,
+}
+
+/// The delays of each group of a step that has committed, early ones included.
+pub(super) fn find(run_state: &RunState, votes: &Votes) -> Vec<Delay> {
+    use StepPhase::{
+        Checks, Collectives, Disk, Exchange, HeldUp, Load, Pass, Script, Snapshot, Standby, Update,
+    };
+    let slot = |group, rank: Rank| Slot { group, rank };
+    let gradient = |group: GroupId| {
+        let ranks = votes.sections_of(group).map(|it| &it.times.busiest);
+        let (rank, times) = ranks.max_by_key(|it| it.1.total(&StepPhase::OWN))?;
+        let at = times.took().saturating_sub(times.get(HeldUp));
+        Some(Arrival { at, slot: slot(group, *rank), times })
+    };
+    let vote = |group: GroupId| {
+        let ranks = votes.sections_of(group).map(|it| &it.times.last_voter);
+        let (rank, times) = ranks.max_by_key(|it| it.1.until_end_of(Standby))?;
+        Some(Arrival { at: times.until_end_of(Standby), slot: slot(group, *rank), times })
+    };
+    let groups = || run_state.participants().iter();
+    let before = [Snapshot, Update, Script, Load, Checks, Collectives, Pass];
+    let mut delays = share_out(run_state, groups().filter_map(gradient).collect(), &before);
+
+    // A slow link delays all groups alike, so only a receiver can name its sender.
+    let senders = run_state.spec().ranks().filter_map(|it| votes.laggard(it));
+    if let Some((slot, lag)) = senders.max_by_key(|it| it.1)
+        && let Some(host) = run_state.assignments().holder(slot)
+    {
+        let of_group = |it: &&Delay| {
+            run_state.assignments().host(it.host).slot().map(|it| it.group) == Some(slot.group)
+        };
+        let explained = delays.iter().find(of_group).map_or(Duration::ZERO, |it| it.alone);
+        delays.extend(lag.checked_sub(explained).map(|it| Delay::of(host, Exchange, it)));
+    }
+    delays.extend(share_out(
+        run_state,
+        groups().filter_map(vote).collect(),
+        &[Disk, Standby, Exchange],
+    ));
+    delays
+}
+
+/// Divides the time from the median arrival to the last. One of `phases` explains each arrival.
+fn share_out(run_state: &RunState, mut arrivals: Vec<Arrival>, phases: &[StepPhase]) -> Vec<Delay> {
+    let usual =
+        |&phase| (phase, median(arrivals.iter().map(|it| it.times.get(phase))).unwrap_or_default());
+    let usual = StepTimes::from_iter(phases.iter().map(usual));
+    arrivals.sort_unstable_by_key(|it| (it.at, it.slot));
+    let Some(middle) = median(arrivals.iter().map(|it| it.at)) else { return Vec::new() };
+    let (mut cost, mut previous_at) = (Duration::ZERO, middle);
+    let delay = |(nth, &Arrival { at, slot, times }): (usize, &Arrival)| {
+        let (gap, awaited) = (at.saturating_sub(previous_at), arrivals.len() - nth);
+        (cost, previous_at) = (cost + gap / awaited as u32, at.max(previous_at));
+        let excess = |&phase: &_| times.get(phase).saturating_sub(usual.get(phase));
+        Some(Delay {
+            host: run_state.assignments().holder(slot)?,
+            phase: phases.iter().copied().max_by_key(excess)?,
+            late_s: at.as_secs_f64() - middle.as_secs_f64(),
+            cost,
+            alone: if awaited == 1 { gap } else { Duration::ZERO },
+        })
+    };
+    arrivals.iter().enumerate().filter_map(delay).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leader::testing::{Cluster, ms};
+
+    #[test]
+    fn late_groups_share_the_wait_and_only_the_last_has_a_part_of_it_alone() {
+        use StepPhase::{Load, Pass};
+        let cluster = Cluster::new();
+        let times = [(0, 90), (0, 100), (0, 100), (60, 100), (0, 200)]
+            .map(|(load, pass)| StepTimes::from_iter([(Load, ms(load)), (Pass, ms(pass))]));
+        let arrivals = (0..).map(GroupId).zip(&times).map(|(group, times)| Arrival {
+            at: times.took(),
+            slot: Slot { group, rank: Rank(1) },
+            times,
+        });
+        let delays = share_out(&cluster.run_state, arrivals.collect(), &[Load, Pass]);
+        let late = delays.iter().filter(|it| !it.cost.is_zero());
+        assert_eq!(
+            Vec::from_iter(late.map(|it| (it.host, it.phase, it.cost, it.alone))),
+            [
+                (cluster.host("g3r1"), Load, ms(30), ms(0)),
+                (cluster.host("g4r1"), Pass, ms(70), ms(40))
+            ]
+        );
+        assert!(delays[0].late_s < 0.0);
+    }
+}
