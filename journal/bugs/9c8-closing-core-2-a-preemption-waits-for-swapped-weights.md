@@ -10,4 +10,4 @@ Id: 9c8-closing-core-2. The independent test of the core found it.
 
 **Test.** `a_stop_saves_without_a_group_that_evaluates_other_weights`.
 
-**Cost, and what stays.** The first try is lost. To avoid those workers from the start would leave a large run with few writers, since all run the script's code after each step. If every group evaluates and any has swapped its weights, the save still waits for the evaluation's end, which the fix's independent test showed (`closing_w5`). Each retry could take its writers from another group.
+**Cost, and what stays.** The first try is lost. To avoid those workers from the start would leave a large run with few writers, since all run the script's code after each step. If every group evaluates and any has swapped its weights, the save still waits for the evaluation's end, which the fix's independent test showed (`closing_w5`). The even and the odd groups now take turns in that case.

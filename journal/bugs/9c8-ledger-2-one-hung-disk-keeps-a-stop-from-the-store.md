@@ -15,4 +15,4 @@ Id: 9c8-ledger-2. Found by the independent test of the core, while it tried [the
 **Cost.** A stop's checkpoint may be on one disk and in the store, if the other disk takes over ten seconds for one sum.
 
 **What stays.** If no sum has shown the hang, as with `stored_sums = "off"` or in a held run, the save takes a minute. A short grace period then ends before it.
-The same holds if the disk of the second copy began to hang less than ten seconds before the stop. The independent test of the last fixes showed that as `latest_4`, which is open.
+The same holds if the disk of the second copy began to hang less than ten seconds before the stop. The independent test of the last fixes showed that as `latest_4`, which [the deadline of a stop](../one-deadline-for-a-stop.md) has since fixed.

@@ -32,6 +32,28 @@ if __name__ == "__main__":
     )
     run.train(train_step, loader, steps=1_000_000)
 """
+#: The main group is in `on_step` until the test lets it go on.
+EXPORTING_SCRIPT = """
+import sys, time, torch, spareline
+from pathlib import Path
+
+def export(commit):
+    if commit.step == 8 and run.is_main:
+        with run.evaluating(seconds=600):
+            (exporting := Path(sys.argv[1], "exporting")).touch()
+            while exporting.exists():
+                time.sleep(0.05)
+            Path(sys.argv[1], "exported").touch()
+
+def train_step(batch):
+    (loss := model(batch).square().mean()).backward()
+    run.step(loss)
+
+torch.manual_seed(0)
+model = torch.nn.Linear(4, 2)
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.1), on_step=export)
+run.train(train_step, lambda _: torch.randn(3, 4), steps=100)
+"""
 
 
 @pytest.fixture
@@ -79,6 +101,17 @@ def test_a_run_on_one_machine_is_saved_and_resumes(cluster: Cluster, script, ord
         shutil.rmtree(folder)
     cluster.launch(options, script, "fork")
     cluster.train(groups=2)
+
+
+def test_the_save_does_not_wait_for_an_export_in_on_step(cluster: Cluster, script):
+    script.write_text(EXPORTING_SCRIPT)
+    cluster.launch("--groups 2 --set timeouts.notice_s=10", script, cluster.out)
+    cluster.until("the export had begun", (exporting := cluster.out / "exporting").exists)
+    cluster.launcher.terminate()
+    cluster.until("the store had the step", lambda: stored_step(cluster) == 8)
+    exporting.unlink()
+    cluster.finish(130)
+    assert (cluster.out / "exported").exists()
 
 
 def test_sigterm_saves_a_run_that_is_held(cluster: Cluster, script):

@@ -89,7 +89,7 @@ timeouts! {
     /// copy of a rank's state.
     outage, "outage_s" = 15_000;
     /// How long after a SIGTERM the scheduler kills a host. Its group leaves in time for that, even
-    /// if no spare is ready to take over.
+    /// if no spare is ready to take over. A job that is ending has its deadline then.
     notice, "notice_s" = 30_000;
     /// A clean stop gives up its last checkpoint when that has made no progress for this long.
     final_save, "final_save_s" = 120_000;

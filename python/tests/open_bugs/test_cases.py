@@ -14,8 +14,6 @@ import pytest
 
 FOLDER = Path(__file__).parent
 PROJECT = FOLDER.parents[2]
-#: These depend on timing, and do not show in every run.
-NOW_AND_THEN = {"latest_4"}
 
 _PATHS = {
     "PROJECT": PROJECT,
@@ -34,7 +32,7 @@ class BugShows(Exception):
 def expected_to_show(script: Path):
     name = "_".join(script.stem.split("_")[:2])
     reason = script.stem.removeprefix(f"{name}_").replace("_", " ")
-    mark = pytest.mark.xfail(raises=BugShows, strict=name not in NOW_AND_THEN, reason=reason)
+    mark = pytest.mark.xfail(raises=BugShows, strict=True, reason=reason)
     return pytest.param(script, id=name, marks=mark)
 
 

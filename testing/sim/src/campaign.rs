@@ -7,7 +7,7 @@ use std::{
     sync::Mutex,
 };
 
-use spareline_protocol::Step;
+use spareline_protocol::{Step, Timeouts};
 
 use crate::{
     record::verdict::{Breach, Counts, Rule},
@@ -35,6 +35,9 @@ const REPLAYED_ONE_IN: u64 = 16;
 /// The runs of these seeds count epochs, and so must make up the batches that their groups miss.
 pub const SEEDS_WITH_EPOCHS: Range<u64> = 7_000_000_000_000..8_000_000_000_000;
 
+/// The runs of these seeds have a store, and end with a pre-emption under faults.
+pub const SEEDS_WITH_PREEMPTION: Range<u64> = 6_900_000_000_000..7_000_000_000_000;
+
 /// Plays one seed to its end or its first breach.
 pub fn simulate(seed: u64, detail: Detail) -> (Result<Counts, Failure>, Vec<Line>) {
     let (mut verdict, trace) = play(seed, 0, detail);
@@ -55,14 +58,20 @@ fn play(seed: u64, wall_clocks: u64, detail: Detail) -> (Result<Counts, Failure>
     if SEEDS_WITH_EPOCHS.contains(&seed) {
         (shape.counts_epochs, shape.last_step) = (true, Some(Step(5 + seed % 90)));
     }
+    let is_preempted = SEEDS_WITH_PREEMPTION.contains(&seed);
+    if is_preempted {
+        (shape.spec.store, shape.last_step) = (Some("store".into()), None);
+        shape.spec.timeouts.notice = Timeouts::default().notice.max(shape.step_time() * 3);
+    }
     let mut world = World::new(shape, rng.any(), detail);
     world.wall_clock_dice = SimRng::new(rng.any() ^ wall_clocks);
     world.trace_event(|world| format!("{:?}", world.shape));
-    let verdict = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        let what = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default().into();
-        Err(Breach { rule: Rule::Panic, at: world.now, what })
-    });
+    let verdict =
+        catch_unwind(AssertUnwindSafe(|| world.play(is_preempted))).unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let what = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default().into();
+            Err(Breach { rule: Rule::Panic, at: world.now, what })
+        });
     world.trace_status();
     let counts = Counts { simulated: world.now, ..world.checker.counts.clone() };
     (verdict.map(|()| counts).map_err(|breach| Failure { seed, breach }), world.take_trace())

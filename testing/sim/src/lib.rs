@@ -26,6 +26,7 @@ mod checker;
 mod event_queue;
 mod model;
 mod nemesis;
+mod preemption;
 mod record;
 mod restarts;
 mod rng;
@@ -37,7 +38,10 @@ mod time;
 mod world;
 
 pub use self::{
-    campaign::{Campaign, Failure, SEEDS_WITH_EPOCHS, campaign, has_long_steps, simulate},
+    campaign::{
+        Campaign, Failure, SEEDS_WITH_EPOCHS, SEEDS_WITH_PREEMPTION, campaign, has_long_steps,
+        simulate,
+    },
     record::verdict::{Breach, Counts, Rule},
     shape::{Determinism, Script, Shape},
     state::{

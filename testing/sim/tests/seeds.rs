@@ -1,6 +1,6 @@
 //! Random clusters under random faults.
 
-use spareline_sim::{Detail, SEEDS_WITH_EPOCHS, campaign, simulate};
+use spareline_sim::{Detail, SEEDS_WITH_EPOCHS, SEEDS_WITH_PREEMPTION, campaign, simulate};
 
 #[test]
 fn the_promises_hold() {
@@ -36,6 +36,13 @@ fn runs_that_count_epochs_miss_no_batch() {
     let result = campaign(SEEDS_WITH_EPOCHS.take(100), 4);
     assert_eq!(result.failures, []);
     assert!(result.counts.fences > 100 && result.counts.replayed_steps > 100);
+}
+
+#[test]
+fn a_preemption_under_faults_leaves_the_last_step_in_the_store() {
+    let result = campaign(SEEDS_WITH_PREEMPTION.take(100), 4);
+    assert_eq!(result.failures, []);
+    assert!(result.counts.preemptions > 50);
 }
 
 #[test]

@@ -681,9 +681,9 @@ fn the_only_host_that_outlives_the_signals_saves_to_the_store() {
     assert!(world.run_until(secs(60), |it| newest(it) >= Some(Step(3))).unwrap());
 }
 
-/// The checker must refuse a checkpoint with a lone shard here.
+/// The others stay, but cannot get its state.
 #[test]
-fn the_store_is_no_second_copy_for_a_signalled_host_while_others_stay() {
+fn the_store_is_the_second_copy_for_a_signalled_host_that_is_cut_off() {
     let mut shape = Shape::plain(2, 1);
     (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (1, 2);
     shape.spec.store = Some("store".into());
@@ -695,5 +695,60 @@ fn the_store_is_no_second_copy_for_a_signalled_host_while_others_stay() {
     world.inflict(cut, staging::FOR_GOOD);
     assert_eq!(world.run_for(secs(10)), Ok(()));
     world.inflict(Fault::Terminate(lone), staging::FOR_GOOD);
-    assert_eq!(world.run_for(secs(60)), Ok(()));
+    assert_eq!(world.run_for(secs(30)), Ok(()));
+    assert_eq!(newest_in(&world, Tier::Store), Some(world.committed()));
+    assert_eq!(world.run_for(secs(30)), Ok(()));
+}
+
+fn with_a_store(groups: u32, ranks: u32) -> Shape {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(groups, ranks) };
+    (shape.spec.min_groups, shape.spec.store) = (groups, Some("store".into()));
+    shape.spec.checkpoint_every_steps = 100;
+    shape
+}
+
+#[test]
+fn signals_to_every_copy_of_a_rank_hold_and_save_the_run_for_the_notice() {
+    let mut world = at_step_3(with_a_store(2, 2));
+    for slot in ["g0r0", "g0r1", "g1r0"] {
+        world.inflict(Fault::Terminate(staging::holder(&world, slot)), staging::FOR_GOOD);
+    }
+    assert_eq!(world.run_for(secs(30)), Ok(()));
+    let last = world.committed();
+    assert_eq!(newest_in(&world, Tier::Store), Some(last));
+    world.host_nodes().for_each(|node| restart(&mut world, node));
+    assert_eq!(world.run_until(secs(30), |it| it.committed() > last), Ok(true));
+
+    let mut world = at_step_3(with_a_store(1, 2));
+    world.inflict(Fault::Terminate(staging::holder(&world, "g0r0")), staging::FOR_GOOD);
+    assert_eq!(world.run_until(secs(60), |it| it.committed() > Step(10)), Ok(true));
+}
+
+#[test]
+fn only_a_stop_with_a_notice_has_a_deadline() {
+    for command in [Command::Stop, Command::StopNow, Command::Preempt] {
+        let mut world = at_step_3(with_a_store(2, 1));
+        world.inflict(Fault::StoreDown, secs(10));
+        world.command(command.clone());
+        assert_eq!(world.run_for(secs(5)), Ok(()));
+        assert_eq!(world.run_state().unwrap().deadline().is_some(), command == Command::Preempt);
+        assert_stops_saved(&mut world, secs(30), Tier::Store);
+    }
+}
+
+#[test]
+fn a_preemption_that_has_not_reached_the_store_does_not_bar_the_next_jobs_rollback() {
+    let mut shape = with_a_store(2, 1);
+    (shape.spec.checkpoint_every_steps, shape.determinism) = (4, Determinism::Never);
+    let mut world = staging::at_step(shape, 0, 6);
+    assert_eq!(world.run_until(secs(9), |it| newest_in(it, Tier::Store).is_some()), Ok(true));
+    world.inflict(Fault::StoreDown, secs(200));
+    stop(&mut world, true);
+    assert_eq!(world.run_until(secs(150), has_ended), Ok(true));
+    let last = world.committed();
+    assert!(newest_in(&world, Tier::Store) < Some(last));
+    for node in world.host_nodes() {
+        world.inflict(Fault::Crash { node, disk: Disk::Empty, loses_power: true }, secs(100));
+    }
+    assert_eq!(world.run_until(secs(1200), |it| it.committed() > last.next()), Ok(true));
 }

@@ -19,7 +19,10 @@ use spareline_protocol::{Ending, LogId, RefusalKind, Step};
 
 pub use self::checkpoints::are_apart;
 use crate::{
-    record::verdict::{Breach, Counts, Rule},
+    record::{
+        ledger::{Confirmed, Promise},
+        verdict::{Breach, Counts, Rule},
+    },
     state::{fault::Fault, node::Node},
     time::Time,
     world::World,
@@ -218,7 +221,10 @@ impl World {
             }
             _ => {}
         }
-        let saved = self.checker.ledger.ancestors().next().map(|it| it.step);
+        // A stop whose store lacks the step fails, and confirms nothing.
+        let is_kept =
+            |it: &&Confirmed| self.shape.spec.store.is_none() || it.in_store != Promise::None;
+        let saved = self.checker.ledger.ancestors().next().filter(is_kept).map(|it| it.step);
         if ending.is_clean() && saved == Some(self.committed())
             || matches!(ending, Ending::Finished(_))
         {

@@ -38,6 +38,8 @@ pub enum Rule {
     /// No further step commits once `run.stop()` has returned or a vote carries the request, and
     /// nothing else finishes a run.
     Stop,
+    /// The last step is in the store before a pre-empted job is killed.
+    Preemption,
     /// No step commits before a group has finished what follows the step before it.
     Owed,
     /// No restart undoes a hold, a stop, a finish or a halt.
@@ -91,6 +93,8 @@ pub struct Counts {
     pub pins: u64,
     /// Machines that were taken away after a drain.
     pub drains: u64,
+    /// Pre-emptions under faults, after which the store had to have the last step.
+    pub preemptions: u64,
     /// Replays that came to another result than the log has, and halted.
     pub halts: u64,
     pub rollbacks: u64,
@@ -127,6 +131,7 @@ impl AddAssign for Counts {
         self.settings_changes += other.settings_changes;
         self.pins += other.pins;
         self.drains += other.drains;
+        self.preemptions += other.preemptions;
         self.halts += other.halts;
         self.rollbacks += other.rollbacks;
         self.ordered_rollbacks += other.ordered_rollbacks;

@@ -185,7 +185,9 @@ impl World {
         self.hosts[node.0].disk.shard_store.is_full = self.is_disk_full(node);
         (self.store.is_down, self.store.is_absent) = (self.is_store_down(), self.is_store_absent());
         self.store.is_origin_gone = self.is_origin_cleared;
+        let do_shards_hang = self.has(|it| *it == Fault::ShardsHang(node));
         match work {
+            ShardStoreWork::Store(_) if do_shards_hang => {}
             ShardStoreWork::Store(shard) => self.use_disk(node, |disk, _| disk.save(shard)),
             ShardStoreWork::Fetch(source) => {
                 let bytes =
@@ -195,7 +197,12 @@ impl World {
             ShardStoreWork::Job(job_id) => {
                 let job =
                     self.hosts[node.0].disk.shard_store.open_jobs().find(|job| job.0 == job_id);
-                if let Some(job) = job.map(|(_, job)| job.clone()) {
+                let hangs = |job: &Job| match job {
+                    Job::Copy(_) => do_shards_hang,
+                    Job::Verify(_) => false,
+                    _ => self.has(|it| *it == Fault::MountHangs(node)),
+                };
+                if let Some(job) = job.map(|(_, job)| job.clone()).filter(|it| !hangs(it)) {
                     self.run_job(node, job_id, &job);
                 }
             }

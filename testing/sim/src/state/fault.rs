@@ -120,6 +120,10 @@ pub enum Fault {
     /// A shard on the node's disk goes bad.
     Rot(Node),
     DiskFull(Node),
+    /// No shard that the host begins to write, its own or a copy, ever reaches its disk.
+    ShardsHang(Node),
+    /// No request that the host makes to the store is ever answered.
+    MountHangs(Node),
     /// Reads of the host's stored sums fail, although the files are intact.
     ReadErrors(Node),
     /// A shard in the store goes missing.
@@ -193,6 +197,8 @@ impl Fault {
             | Self::WrongSign(node)
             | Self::Rot(node)
             | Self::DiskFull(node)
+            | Self::ShardsHang(node)
+            | Self::MountHangs(node)
             | Self::ReadErrors(node)
             | Self::Drain(node)
             | Self::StopInScript(node)

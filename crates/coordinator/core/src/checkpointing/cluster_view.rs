@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
-    CheckpointCommand, Digest, DomainId, GroupId, GroupSet, HostId, LogId, MachineId, Peer, Rank,
-    RestoreId, Rewinds, RunId, RunRecord, RunSpec, Slot, Step, Timeouts,
+    CheckpointCommand, Digest, DomainId, GroupId, GroupSet, HostId, LogId, MachineId, Now, Peer,
+    Rank, RestoreId, Rewinds, RunId, RunRecord, RunSpec, Slot, Step, Timeouts,
 };
 
 use crate::run_state::{Catalog, CatalogEntry, Site};
@@ -134,8 +134,8 @@ pub struct HostView {
     pub alive: bool,
     /// Whether it is being drained or has asked to leave, so that its disk will soon be gone.
     pub leaving: bool,
-    /// Whether its last word to this leader was that it has had a SIGTERM.
-    pub signalled: bool,
+    /// When it had a SIGTERM, if that was its last word to this leader.
+    pub signalled_at: Option<Now>,
     /// Whether it runs the script's own code between two steps, such as an evaluation.
     pub in_user_code: bool,
     /// The time since the leader last heard from it, or since the leader was elected.

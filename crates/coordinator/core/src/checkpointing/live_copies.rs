@@ -15,10 +15,12 @@ impl CheckpointManager {
         let was_spread_at_end = checkpoint.step <= cluster.ended_at
             && !cluster.catalog.fragile_at_end().contains(&checkpoint.step);
         // A job's signals do not all come at once, so its first hosts leave as if they were drained.
-        let is_job_going = cluster.living().all(|(_, it)| it.signalled || it.slot.is_none());
+        let is_job_going =
+            cluster.living().all(|(_, it)| it.signalled_at.is_some() || it.slot.is_none());
         // A new leader has heard of no signal. But since the last end, only that or a drain dismisses.
-        let was_signalled =
-            |it: HostView| it.signalled || checkpoint.step > cluster.ended_at && !it.leaving;
+        let was_signalled = |it: HostView| {
+            it.signalled_at.is_some() || checkpoint.step > cluster.ended_at && !it.leaving
+        };
         let is_at_rest = |host: &&HostId| {
             let dismissed = cluster.host(**host).filter(|it| it.dismissed);
             dismissed.is_some_and(|it| was_spread_at_end || is_job_going && was_signalled(it))

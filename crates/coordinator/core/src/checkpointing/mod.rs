@@ -23,7 +23,9 @@ mod proposals;
 mod restore;
 mod retention;
 mod save;
+mod second_tries;
 mod spread;
+mod stop_deadline;
 mod store_health;
 mod store_scrub;
 #[cfg(test)]
@@ -45,6 +47,7 @@ pub use self::{
     cluster_view::{CheckpointAction, ClusterView, HostView, Hosts},
     model::{ModelShardStore, ModelStore},
     pending::{Choice, ShardWait},
+    stop_deadline::StopDeadline,
 };
 use self::{
     inventories::Inventories,
@@ -55,6 +58,7 @@ use self::{
     },
     proposals::Proposals,
     spread::RoundRobin,
+    stop_deadline::Measured,
     store_health::StoreHealth,
 };
 use crate::run_state::{CatalogEntry, Checkpoint, RecordState, Tier};
@@ -88,8 +92,10 @@ pub struct CheckpointManager {
     /// if a restore has put the run behind an earlier request.
     wanted: BTreeSet<Step>,
     saves_overtaken: u32,
-    /// The latest step whose shards have not matched the logged digests.
-    mismatched: Option<Step>,
+    /// The latest step whose shards have not matched the logged digests, and how often they have not.
+    mismatched: Option<(Step, u32)>,
+    stop_deadline: Option<StopDeadline>,
+    measured: Measured,
     deadline: Deadline,
     /// Since when saves have wanted a second copy in vain, and no host has made any.
     lacks_copies_since: Option<Now>,
@@ -173,6 +179,8 @@ impl CheckpointManager {
             wanted: BTreeSet::new(),
             saves_overtaken: 0,
             mismatched: None,
+            stop_deadline: None,
+            measured: Measured::default(),
             deadline: <_>::default(),
             lacks_copies_since: None,
             retry_at: now,
@@ -392,6 +400,7 @@ impl CheckpointManager {
             self.move_shards_off_leavers(now, cluster);
         }
         self.advance_saves(now, cluster);
+        self.assign_second_writers(now, cluster, actions);
         self.check_deadline(now, cluster);
         self.prefetch(cluster, actions);
         self.advance_load(now, cluster, actions);
@@ -399,6 +408,9 @@ impl CheckpointManager {
         self.scan_disks(now, cluster, actions);
         self.advance_confirmation(now, cluster);
         self.seek_lost_pins(now, cluster);
+        if cluster.stopping {
+            self.assign_second_tries(now, cluster);
+        }
         self.advance_upload(now, cluster);
         self.jobs.send(cluster, actions);
         self.proposals.send(now, actions);
@@ -429,12 +441,16 @@ impl CheckpointManager {
         }
     }
 
-    fn on_ended(&mut self, now: Now, cluster: &ClusterView, Ended { host, job, outcome }: Ended) {
+    fn on_ended(&mut self, now: Now, cluster: &ClusterView, ended: Ended) {
+        let Ended { host, job, outcome, is_second_try } = ended;
         let Some(outcome) = outcome else {
             return self.forget_verified(|(step, by)| by == host && job == Job::Verify(step));
         };
         if matches!(outcome, Outcome::Failed(_)) {
             self.inventories.quarantine(now, host);
+        }
+        if outcome == Outcome::Done {
+            self.end_other_tries(now, cluster, &job, is_second_try);
         }
         // One object that cannot be read must not hold up the uploads.
         if let Job::Scrub { shard, .. } = &job {

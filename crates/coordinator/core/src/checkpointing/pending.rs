@@ -29,11 +29,31 @@ pub struct PendingShard {
     pub writer: HostId,
     pub incarnation: Incarnation,
     pub shard: Option<Shard>,
+    /// When the writer first reported it.
+    pub written_at: Option<Now>,
     /// A disk error that the writer has reported since the save began, even if it has recovered
     /// since.
     pub disk_error: Option<&'static str>,
     /// Whether some host has been told to make the second copy.
     pub was_copy_tried: bool,
+    /// The host that writes the shard too, because the first is late.
+    pub second_writer: Option<(HostId, Incarnation)>,
+}
+
+impl PendingShard {
+    pub fn new(id: ShardId, writer: HostId, incarnation: Incarnation) -> Self {
+        let (shard, written_at, disk_error, second_writer) = (None, None, None, None);
+        Self {
+            id,
+            writer,
+            incarnation,
+            shard,
+            written_at,
+            disk_error,
+            was_copy_tried: false,
+            second_writer,
+        }
+    }
 }
 
 impl Save {
@@ -51,6 +71,7 @@ impl Save {
 
 pub struct Upload {
     pub step: Step,
+    pub began: Now,
     pub sent: BTreeSet<ShardId>,
     /// When the store first and last refused a shard, unless it has taken one since.
     pub refused: Option<(Now, Now)>,

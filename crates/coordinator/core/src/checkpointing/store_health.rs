@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::{HostId, Now, Outcome, Timeouts};
+use spareline_protocol::{HostId, MachineId, Now, Outcome, Timeouts};
+
+use super::{ClusterView, INCIDENT_SHOWN_FOR};
 
 pub const RETRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -15,6 +17,8 @@ pub struct StoreHealth {
     /// store.
     pub failure_count: usize,
     failed_at: BTreeMap<HostId, Now>,
+    /// When each machine last got no answer to a request that another host did get through.
+    stalled_at: BTreeMap<MachineId, Now>,
 }
 
 impl StoreHealth {
@@ -39,6 +43,16 @@ impl StoreHealth {
 
     pub fn has_failed_lately(&self, now: Now, host: HostId) -> bool {
         self.failed_at.get(&host).is_some_and(|&at| now < at + Timeouts::HOST_AVOIDED_FOR)
+    }
+
+    pub fn note_stall(&mut self, now: Now, cluster: &ClusterView, host: HostId) {
+        self.stalled_at.insert(cluster.hosts.get(host).machine, now);
+    }
+
+    /// Whether the mount of the host's machine may hang, so that other machines should use the store.
+    pub fn has_stalled(&self, now: Now, cluster: &ClusterView, host: HostId) -> bool {
+        let stalled_at = || self.stalled_at.get(&cluster.hosts.get(host).machine);
+        !self.stalled_at.is_empty() && stalled_at().is_some_and(|&at| now < at + INCIDENT_SHOWN_FOR)
     }
 
     pub fn may_try(&self, now: Now) -> bool {

@@ -1,10 +1,8 @@
 //! Uploads checkpoints from the hosts' disks to the store, one checkpoint at a time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use spareline_protocol::{
-    GroupId, HostId, Job, Manifest, Now, Outcome, Refusal, Shard, ShardId, Step,
-};
+use spareline_protocol::{GroupId, HostId, Job, Manifest, Now, Outcome, Refusal, ShardId, Step};
 
 use super::{
     CheckpointManager, ClusterView, pace::BATCH_MAX, pending::Upload, store_health::RETRY_AFTER,
@@ -87,18 +85,12 @@ impl CheckpointManager {
     }
 
     fn assign_uploads(&mut self, now: Now, cluster: &ClusterView) {
-        let Some(checkpoint) = self.choose_upload(cluster) else { return };
+        let Some(checkpoint) = self.choose_upload(now, cluster) else { return };
         if self.has_upload_precedence(cluster) {
             self.cancel_scrub_jobs(cluster.stopping);
         }
         let Some(upload) = &self.upload else { return };
         let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| shard.id).collect();
-        // Second uploads would only slow down a store that is narrow, or has most shards still to take.
-        let is_nearly_sent = upload.sent.len() >= checkpoint.shards.len() / 2;
-        let unanswered = match cluster.stopping && is_nearly_sent {
-            true => self.jobs.unanswered_uploads(now, cluster, self.progress.at),
-            false => BTreeMap::new(),
-        };
         let unsent = checkpoint.shards.iter().map(|placed| placed.shard);
         let unsent: Vec<_> = unsent.filter(|shard| !upload.sent.contains(&shard.id)).collect();
         if unsent.is_empty() {
@@ -112,22 +104,24 @@ impl CheckpointManager {
             }
             return;
         }
-        let senders = |shard: &Shard| {
-            let mut holders = self.inventories.holders(cluster, shard);
-            holders.retain(|host| unanswered.get(&shard.id) != Some(host));
-            holders
-        };
         let waiting: Vec<_> = unsent
             .into_iter()
-            .filter(|shard| !moving.contains(&shard.id) || unanswered.contains_key(&shard.id))
-            .filter(|shard| !senders(shard).is_empty())
+            .filter(|shard| !moving.contains(&shard.id) && self.inventories.is_held(cluster, shard))
             .collect();
         let (count, bytes_per_s) = self.jobs.allowance(cluster, &waiting);
         for shard in waiting.into_iter().take(count) {
             let load = |&host: &HostId| {
-                (self.inventories.is_quarantined(now, host), self.jobs.count_on(host))
+                let is_cut_off = self.store.has_stalled(now, cluster, host);
+                let goes_first = self.stop_deadline.is_some()
+                    && self.goes_first(cluster, cluster.hosts.get(host));
+                (
+                    is_cut_off,
+                    self.inventories.is_quarantined(now, host),
+                    goes_first,
+                    self.jobs.count_on(host),
+                )
             };
-            let mut holders = senders(&shard);
+            let mut holders = self.inventories.holders(cluster, &shard);
             let first = self.store.failure_count % holders.len();
             holders.rotate_left(first);
             if let Some(host) = holders.into_iter().min_by_key(load) {
@@ -148,7 +142,7 @@ impl CheckpointManager {
     ///
     /// A queue would fall ever further behind a slow store, and always dropping the old upload
     /// for the new would never finish one.
-    fn choose_upload<'a>(&mut self, cluster: &ClusterView<'a>) -> Option<&'a Checkpoint> {
+    fn choose_upload<'a>(&mut self, now: Now, cluster: &ClusterView<'a>) -> Option<&'a Checkpoint> {
         if self.proposals.is_publishing() {
             return None;
         }
@@ -170,8 +164,12 @@ impl CheckpointManager {
             Some((checkpoint, can_finish && under_way))
         });
         // A job's time may end after one upload, so its last step waits for no other's shards.
-        // Pins are the exception: the steps after one can be trained again, and it cannot.
-        let is_pin = |it: &&Checkpoint| it.is_pinned && self.is_on_live_disks(cluster, it);
+        // Pins are the exception, unless the last step would then miss the deadline.
+        let is_pin = |it: &&Checkpoint| {
+            it.is_pinned
+                && self.is_on_live_disks(cluster, it)
+                && self.has_time_for_pin(now, cluster, it)
+        };
         let last = candidates().next().filter(|it| {
             cluster.stopping
                 && it.is_restorable()
@@ -181,7 +179,9 @@ impl CheckpointManager {
         let urgent = last.map(|last| candidates().find(is_pin).unwrap_or(last));
         let chosen = match begun {
             Some((checkpoint, true))
-                if urgent.is_none() || checkpoint.is_pinned || !self.is_sending(cluster) =>
+                if urgent.is_none()
+                    || checkpoint.is_pinned && self.has_time_for_pin(now, cluster, checkpoint)
+                    || !self.is_sending(cluster) =>
             {
                 Some(checkpoint)
             }
@@ -204,6 +204,7 @@ impl CheckpointManager {
             let refused = self.upload.take().and_then(|it| it.refused);
             self.upload = step.map(|step| Upload {
                 step,
+                began: now,
                 sent: BTreeSet::new(),
                 refused,
                 is_scrubs_turn: true,
@@ -229,7 +230,10 @@ impl CheckpointManager {
     pub(super) fn on_uploaded(&mut self, now: Now, id: ShardId) {
         if let Some(upload) = self.upload.as_mut().filter(|upload| upload.step == id.step) {
             upload.sent.insert(id);
-            upload.refused = None;
+            // The time of an outage says nothing about the next upload.
+            if upload.refused.take().is_some() {
+                upload.began = now;
+            }
             self.jobs.cancel(|_, job| matches!(job, Job::Upload { shard, .. } if shard.id == id));
             self.progress.note(now, Tier::Store, id.step, upload.sent.len());
         }
@@ -251,6 +255,8 @@ impl CheckpointManager {
             Outcome::Done => {
                 self.bad_in_store.retain(|id, _| id.step != step);
                 self.published.push((step, now));
+                let took = self.upload.as_ref().map(|it| now.saturating_sub(it.began));
+                self.measured.upload = took.or(self.measured.upload);
                 self.proposals.add(CatalogEntry::Durable { step });
             }
             // The store lacks a shard that was uploaded, so the upload starts again. Shards that
@@ -291,11 +297,19 @@ impl CheckpointManager {
         cluster.catalog.iter().map(|it| it.step).filter(|&it| Some(it) <= newest).collect()
     }
 
+    /// Some hosts that could do a job that needs only the store.
+    pub(super) fn store_users(&self, cluster: &ClusterView) -> Vec<HostId> {
+        let able = cluster.living().map(|(host, _)| host);
+        able.filter(|&host| self.inventories.has_reported(host)).take(BATCH_MAX).collect()
+    }
+
     /// Gives a job that needs only the store to some live host.
     pub(super) fn assign_store_job(&mut self, now: Now, cluster: &ClusterView, job: Job) {
-        let able = cluster.living().map(|(host, _)| host);
-        let able: Vec<_> =
-            able.filter(|&host| self.inventories.has_reported(host)).take(BATCH_MAX).collect();
+        let mut able = self.store_users(cluster);
+        let has_stalled = |&host: &HostId| self.store.has_stalled(now, cluster, host);
+        if !able.iter().all(has_stalled) {
+            able.retain(|it| !has_stalled(it));
+        }
         if let Some(turn) = self.store.failure_count.checked_rem(able.len()) {
             self.jobs.assign(now, cluster, able[turn], job);
         }

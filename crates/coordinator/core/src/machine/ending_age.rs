@@ -1,4 +1,5 @@
-//! How long ago the run ended, as far as this coordinator can tell without another machine's clock.
+//! How long ago the run ended, or its deadline was logged, as far as this coordinator can tell without
+//! another machine's clock.
 
 use std::time::Duration;
 

@@ -57,6 +57,7 @@ pub struct Coordinator {
     /// That of the process's first coordinator, if a disk error has ended that one.
     earlier_start: Option<ProcessStart>,
     ending_age: EndingAge,
+    deadline_age: EndingAge,
     /// The run's step and generation, and when this coordinator learned of them.
     round_seen: (Option<(Step, Generation)>, Now),
     leadership: Option<Leadership>,
@@ -74,6 +75,7 @@ impl Coordinator {
     pub fn new(config: Config, replica: Replica) -> Self {
         Self {
             ending_age: EndingAge::new(config.known_ending),
+            deadline_age: EndingAge::new(config.known_ending),
             round_seen: Default::default(),
             config,
             former_stores: BTreeMap::new(),
@@ -92,7 +94,7 @@ impl Coordinator {
 
     /// Says that `now` is zero only this long after the coordinator was made.
     pub fn put_off_start(&mut self, by: Duration) {
-        self.ending_age.start_delay = by;
+        (self.ending_age.start_delay, self.deadline_age.start_delay) = (by, by);
     }
 
     /// This coordinator's Raft replica.
@@ -381,6 +383,8 @@ impl Coordinator {
                     self.round_seen = (round, now);
                 }
                 let ended_by = self.run_state().and_then(RunState::ended_by);
+                let deadline = self.run_state().and_then(RunState::deadline).map(|it| it.0);
+                self.deadline_age.note(now, deadline, self.started_after_index);
                 return self.ending_age.note(now, ended_by, self.started_after_index);
             }
             for output in outputs {
@@ -513,8 +517,8 @@ impl Coordinator {
             {
                 leader.inherit_round(now.saturating_sub(seen_at));
             }
-            if let Some((asked_by, age)) = self.ending_age.at(now) {
-                leader.inherit_stop(run_state, asked_by, age);
+            if let Some((_, age)) = self.deadline_age.at(now) {
+                leader.inherit_deadline(run_state, age);
             }
             self.effects.extend(self.announcement().map(Effect::Broadcast));
         }

@@ -145,6 +145,7 @@ impl RunState {
                 self.set_participants(self.participants.clone(), false, out);
             }
             Entry::Suspend(is_on) => self.suspend(is_on, out),
+            Entry::Deadline(left) => self.endings.deadline = left.map(|left| (log_id, left)),
             Entry::Preempt(step) => self.preempt(step, out),
             Entry::Finish(step) if step == self.committed() => {
                 self.finish(step);

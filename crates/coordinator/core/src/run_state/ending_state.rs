@@ -1,5 +1,7 @@
 //! What the run state keeps for the rules in `endings`.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{LogId, Script, Step};
 
@@ -7,7 +9,8 @@ use spareline_protocol::{LogId, Script, Step};
 pub(super) struct EndingState {
     /// The last step that an operator's hold lets commit. Only `resume` takes it away.
     pub held_after: Option<Step>,
-    /// Whether the run is held because a majority of the coordinators is about to go.
+    /// Whether the run is held because a majority of the coordinators, or a rank's last copy, is about
+    /// to go.
     #[serde(default)]
     pub is_suspended: bool,
     /// The last step of a stop that is under way.
@@ -27,4 +30,7 @@ pub(super) struct EndingState {
     pub script: Script,
     /// Counts the edits of that script, each of which came while no host was alive.
     pub script_version: u32,
+    /// The entry that has logged the job's deadline, and the time that was left then.
+    #[serde(default)]
+    pub deadline: Option<(LogId, Duration)>,
 }

@@ -11,6 +11,8 @@
 //! | has halted | if it has other code, and the script was at fault |
 //! | is held | no |
 
+use std::time::Duration;
+
 use spareline_protocol::{Ending, Hello, HostId, LogId, Model, RefusalKind, Script, Step, Trait};
 
 use super::{Change, Entry, Hold, Phase, RunState};
@@ -34,7 +36,13 @@ impl RunState {
         self.position == self.committed() && (self.finishing || self.is_suspended() || is_at_limit)
     }
 
-    /// Whether no step may commit, because a majority of the coordinators is about to go.
+    /// The entry that has logged when a scheduler will kill the job, and the time that was left then.
+    pub fn deadline(&self) -> Option<(LogId, Duration)> {
+        self.endings.deadline
+    }
+
+    /// Whether no step may commit, because a majority of the coordinators, or the last copy of a rank's
+    /// state, is about to go.
     pub fn is_suspended(&self) -> bool {
         self.endings.is_suspended
     }
@@ -205,11 +213,12 @@ impl RunState {
             self.endings.ended_by = Some(self.log_id);
         }
         (self.endings.stop_after, self.endings.is_suspended) = (None, false);
+        self.endings.deadline = None;
     }
 
     pub(super) fn announce_job(&mut self) {
         let endings = &mut self.endings;
-        (endings.stop_after, endings.ended_by) = (None, None);
+        (endings.stop_after, endings.ended_by, endings.deadline) = (None, None, None);
         (endings.is_stop_wanted, endings.is_operators_stop) = (false, false);
     }
 

@@ -192,11 +192,13 @@ pub enum Entry {
         /// What becomes of the debt.
         how: super::Settlement,
     },
-    /// Holds the run at its last commit, because a majority of the coordinators is about to go, or
-    /// lifts that hold.
+    /// Holds the run at its last commit, because a majority of the coordinators or the last copy of a
+    /// rank's state is about to go, or lifts that hold.
     Suspend(bool),
     /// Like an operator's stop after this step, but for a job that has run out of time.
     Preempt(Step),
+    /// A scheduler will kill the job after this time. `None` takes that back.
+    Deadline(Option<std::time::Duration>),
     /// Redoes the exchange of the round in flight, so that other disks store its sum.
     MoveStripes {
         /// The generation of that round.

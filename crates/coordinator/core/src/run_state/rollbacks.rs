@@ -10,7 +10,9 @@ use spareline_protocol::{
     Refusal, Rewind, Step, StoredSumsMode, SumHandling, Summary,
 };
 
-use super::{Change, Impasse, LoggedPasses, Role, RunState, Site, rollback_state::seal};
+use super::{
+    Change, Checkpoint, Impasse, LoggedPasses, Role, RunState, Site, rollback_state::seal,
+};
 
 /// A fault that comes back at the same update would otherwise be rolled back without end.
 const ROLLBACKS_FROM_ONE_UPDATE_MAX: usize = 3;
@@ -322,8 +324,12 @@ impl RunState {
     fn is_last_step_saved(&self) -> bool {
         let (newest, fragile) =
             (self.catalog.restorable().next_back(), self.catalog.fragile_at_end());
-        self.replay_start() == self.committed()
-            && newest.is_some_and(|it| it.is_complete() && !fragile.contains(&it.step))
+        // A job whose store lacks the step exits with an error, and so has confirmed nothing.
+        let is_kept = |it: &Checkpoint| match self.spec.store {
+            Some(_) => it.is_durable(),
+            None => it.is_complete() && !fragile.contains(&it.step),
+        };
+        self.replay_start() == self.committed() && newest.is_some_and(is_kept)
     }
 
     /// An earlier order to roll back cannot have meant this step, and lapses.

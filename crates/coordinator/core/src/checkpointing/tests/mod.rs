@@ -4,4 +4,5 @@ mod races;
 mod restores;
 mod rig;
 mod saves;
+mod stop_deadline;
 mod store_scrub;

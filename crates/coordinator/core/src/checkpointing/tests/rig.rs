@@ -37,6 +37,8 @@ pub struct Rig {
     pub checkpoint_manager: CheckpointManager,
     /// Hosts whose shard stores finish nothing.
     pub stuck: Vec<usize>,
+    /// Hosts whose requests to the store get no answer.
+    pub hung_mounts: Vec<usize>,
     /// The shards that a stuck host has been told to copy.
     asked_in_vain: Vec<Shard>,
     /// Hosts whose shard stores send no inventory.
@@ -92,7 +94,7 @@ impl Rig {
             slot: Some(slot),
             alive: true,
             leaving: false,
-            signalled: false,
+            signalled_at: None,
             in_user_code: false,
             absent_for: Duration::ZERO,
             current: true,
@@ -116,6 +118,7 @@ impl Rig {
             catalog: Catalog::default(),
             checkpoint_manager: CheckpointManager::new(Now::ZERO, 0),
             stuck: Vec::new(),
+            hung_mounts: Vec::new(),
             asked_in_vain: Vec::new(),
             mute: Vec::new(),
             deaf: Vec::new(),
@@ -271,7 +274,9 @@ impl Rig {
                 let all = self.shard_stores.iter().flat_map(ModelShardStore::open_jobs);
                 takes += self.narrow_store * all.filter(|(_, job)| is_upload(job)).count() as u32;
             }
-            let is_held = self.holds_manifests && matches!(job, Job::Publish { .. });
+            let is_held = self.holds_manifests && matches!(job, Job::Publish { .. })
+                || self.hung_mounts.contains(&host)
+                    && !matches!(job, Job::Copy(_) | Job::Verify(_));
             if is_held || self.now < *self.due.entry(job_id).or_insert(self.now + takes) {
                 continue;
             }

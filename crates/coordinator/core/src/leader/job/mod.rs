@@ -2,6 +2,7 @@
 
 mod epilogue;
 mod last_replay;
+mod notice;
 mod script_errors;
 mod stop;
 mod suspension;
@@ -9,12 +10,13 @@ mod suspension;
 use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
-    Ending, EpilogueNews, HostId, LogId, Notice, Now, RunEnd, ScriptActivity, ScriptError, Step,
+    Ending, EpilogueNews, HostId, Notice, Now, RunEnd, ScriptActivity, ScriptError, Step,
 };
 
 pub(super) use self::stop::{is_seeing_hosts_off, stop_limits};
 use self::{
     epilogue::EpilogueWatch,
+    notice::LastCopies,
     script_errors::{MachineErrors, ScriptErrors},
     stop::Stop,
     suspension::Suspension,
@@ -24,6 +26,7 @@ use crate::run_state::{Change, Entry, RunState};
 
 pub(super) struct Job {
     stop: Stop,
+    notice: notice::Notice,
     pub suspension: Suspension,
     /// The hosts whose scripts wait for a request to finish to be logged, with the step of each.
     finish_requests: BTreeMap<HostId, Step>,
@@ -36,6 +39,7 @@ impl Job {
     pub fn new(now: Now) -> Self {
         Self {
             stop: Stop::default(),
+            notice: <_>::default(),
             suspension: Suspension::new(now),
             finish_requests: BTreeMap::new(),
             script_errors: ScriptErrors::default(),
@@ -51,11 +55,21 @@ impl Job {
         recovery: &mut Recovery,
         verification: &mut Verification,
     ) -> Option<Entry> {
-        self.suspension.propose(cx).or_else(|| self.stop.propose(cx, recovery, verification))
+        self.follow_deadline(cx);
+        let copies = LastCopies::of(cx.view());
+        let leaving_since = self.suspension.majority_leaving_since(cx.now);
+        notice::Notice::propose(cx, copies.as_ref(), leaving_since)
+            .or_else(|| self.suspension.propose(cx, copies.as_ref()))
+            .or_else(|| self.stop.propose(cx, &self.notice, recovery, verification))
     }
 
-    pub fn inherit_stop(&mut self, now: Now, run_state: &RunState, asked_by: LogId, age: Duration) {
-        self.stop.inherit(now, run_state, asked_by, age);
+    /// Call this whenever an entry may have changed the logged deadline.
+    pub fn follow_deadline(&mut self, cx: &mut Context) {
+        self.notice.follow_log(cx);
+    }
+
+    pub fn inherit_deadline(&mut self, time: Now, run_state: &RunState, age: Duration) {
+        self.notice.inherit(time, run_state, age);
     }
 
     pub fn on_finish_request(&mut self, host: HostId, step: Step) {

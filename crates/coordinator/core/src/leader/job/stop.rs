@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Ending, LogId, Now};
+use spareline_protocol::{Ending, Now};
 
-use super::last_replay::{LastReplay, time_after_signals};
+use super::{
+    last_replay::{LastReplay, time_after_signals},
+    notice::Notice,
+};
 use crate::{
     checkpointing::CheckpointManager,
     leader::{
@@ -16,34 +19,30 @@ use crate::{
     run_state::{Entry, Phase, Role, RunState},
 };
 
-/// For this long after a stop has begun, it waits for a pass that the next job can be compared with.
-/// An operator's stop waits a step longer.
+/// A stop without a deadline waits this long and a step for a pass that the next job can be compared with.
 const NEXT_PASS_WAIT: Duration = Duration::from_secs(10);
-/// A job that is ending stops without a step that has waited this long for the script's own code.
-const EVALUATION_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Stop {
     stopping_since: Option<Now>,
     last_replay: Option<LastReplay>,
-    /// The stop of a job that was ending before this leader took office, and when its replay is over.
-    inherited_stop: Option<(LogId, Now)>,
 }
 
 impl Stop {
-    pub fn inherit(&mut self, now: Now, run_state: &RunState, asked_by: LogId, age: Duration) {
-        let left = time_after_signals(run_state).saturating_sub(age);
-        self.inherited_stop = run_state.is_job_ending().then(|| (asked_by, now + left));
-    }
-
     /// Logs the digests of a held run and, if the run is to stop, saves a checkpoint and ends it.
     pub fn propose(
         &mut self,
         cx: &mut Context,
+        notice: &Notice,
         recovery: &mut Recovery,
         verification: &mut Verification,
     ) -> Option<Entry> {
         let Context { now, run_state, .. } = *cx;
+        let deadline = cx.storage.checkpoints.stop_deadline();
+        // Reading the store's copy back gets half of the notice. The upload that repairs one takes as long.
+        if deadline.is_some_and(|it| now > it.halfway()) && run_state.is_held() {
+            cx.storage.checkpoints.cut_reads_short();
+        }
         let view = cx.view();
         let step = run_state.position();
         let stop = Entry::StopAfter(run_state.committed());
@@ -57,18 +56,17 @@ impl Stop {
         }
         if !run_state.is_held() {
             if !is_asked_to_stop {
-                return is_job_ending(cx).then_some(stop).or_else(|| hold_sooner(run_state));
+                return is_job_ending(view).then_some(stop).or_else(|| hold_sooner(run_state));
             }
             if step < run_state.committed() {
                 let lacks_sum = cx.storage.sums.holds_up_replay(view);
-                let is_late = |(by, until)| run_state.ended_by() == Some(by) && now > until;
                 // The time that hosts take to start is no standstill of their replay.
                 if let Some(wait) = &mut self.last_replay
                     && recovery.awaits_starting_hosts(view)
                 {
                     wait.since = now;
                 }
-                let is_awaited = !self.inherited_stop.is_some_and(is_late)
+                let is_awaited = !notice.ends_replay(cx)
                     && LastReplay::is_awaited(&mut self.last_replay, view, lacks_sum)
                     || recovery.awaits_starting_hosts(view);
                 let may_end = !is_awaited && cx.with_cluster(CheckpointManager::log_fragile);
@@ -80,8 +78,9 @@ impl Stop {
             let is_paused = view.is_paused()
                 || run_state.reviews().awaits_data
                 || run_state.stored_sums().lacks_disk();
-            let is_out_of_time = view.timing().evaluated() > EVALUATION_WAIT
-                && (run_state.is_preempted() || is_job_ending(cx));
+            let is_out_of_time = deadline.is_some_and(|it| {
+                view.timing().evaluated() > it.patience(it.began) || now > it.save_by()
+            });
             return (is_paused || is_due || is_out_of_time).then_some(stop);
         }
         let vote = verification.last_vote(cx);
@@ -89,15 +88,22 @@ impl Stop {
         if let Some(entry) = vote.and_then(|it| settle(cx.view(), it)) {
             return Some(entry);
         }
+        // The save does not wait for a group that is still in `on_step`, although the run's end does.
+        let early_vote =
+            deadline.filter(|_| !is_settled).and_then(|it| verification.early_vote(cx.view(), it));
+        let may_save = is_settled || early_vote.is_some();
+        if let Some(entry) = early_vote.and_then(|it| settle(cx.view(), it)) {
+            return Some(entry);
+        }
         let (is_saved, is_retired) =
             cx.with_cluster(|it, cluster| (it.is_saved(cluster), it.has_retired_replaced(cluster)));
         let view = cx.view();
         // Nothing is saved until a restore has ended, which it normally does with its first step.
-        if run_state.is_loading() && is_settled && !is_saved {
+        if run_state.is_loading() && may_save && !is_saved {
             return Some(Entry::Loaded);
         }
         if run_state.phase() != Phase::Stopping {
-            return is_job_ending(cx).then_some(stop);
+            return is_job_ending(view).then_some(stop);
         }
         // A script that has reached its last step expects the final state in its model, even if
         // that needs a restore. A stop waits only for a time.
@@ -114,16 +120,11 @@ impl Stop {
         {
             return None;
         }
-        let is_pressed = (view.signalled().filter(|&it| view.is_alive(it)))
-            .any(|it| is_too_late_to_read(view, view.session(it).staying_at));
         cx.storage.checkpoints.request_save();
         let is_new = self.stopping_since.is_none();
         let is_store_settled = cx.with_cluster(|it, cluster| {
             if is_new {
                 it.begin_stop(cluster, !run_state.is_job_ending());
-            }
-            if is_pressed {
-                it.cut_reads_short();
             }
             it.has_settled_store(cluster)
         });
@@ -146,19 +147,15 @@ impl Stop {
             return None;
         }
         // The save has come first, and a process could not exit before its pass is over anyway.
-        let steps = if run_state.is_job_ending() { 0 } else { 1 };
-        let awaits_pass = now < since + NEXT_PASS_WAIT + view.timing().step.get() * steps
+        let usual = since + NEXT_PASS_WAIT + view.timing().step.get();
+        let awaits_pass = now
+            < deadline.map_or(usual, |it| usual.min(it.halfway().max(since + it.patience(since))))
             && review::awaits_next_pass(view);
         review::log_next_passes(view).or_else(|| {
             let may_end = !awaits_pass && cx.with_cluster(CheckpointManager::log_fragile);
             may_end.then(|| last_vote::stop(cx.view()))
         })
     }
-}
-
-/// Reading the store's copy back gets half of the notice. The upload that repairs one takes as long.
-pub(super) fn is_too_late_to_read(view: View, signalled_at: Now) -> bool {
-    view.now > signalled_at + view.timeouts().notice / 2
 }
 
 /// A hold does not wait for the step in flight if no disk takes its sum.
@@ -172,12 +169,11 @@ fn hold_sooner(run_state: &RunState) -> Option<Entry> {
 /// a slot must have asked to leave, and the spares that stay must be too few to carry on.
 ///
 /// One SIGTERM looks like that too if the other hosts die around it. So those that have asked must
-/// outnumber those that have died lately without asking. If they do not, the run only saves.
-fn is_job_ending(cx: &mut Context) -> bool {
-    let view = cx.view();
+/// outnumber those that have died lately without asking. If they do not, the run is only held.
+pub(super) fn is_job_ending(view: View) -> bool {
     let (mut asked_at, mut last_heard_at, mut spares) = (Vec::new(), Vec::new(), 0);
     let mut has_live_leaver = false;
-    for (host, record) in cx.run_state.assignments().hosts() {
+    for (host, record) in view.run_state.assignments().hosts() {
         let session = view.session(host);
         let is_alive = record.role != Role::Dismissed && view.is_alive(host);
         match (record.slot(), session.report.leaving) {
@@ -192,16 +188,12 @@ fn is_job_ending(cx: &mut Context) -> bool {
             }
         }
     }
-    if !has_live_leaver || spares >= cx.run_state.spec().quorum_hosts() {
+    if !has_live_leaver || spares >= view.run_state.spec().quorum_hosts() {
         return false;
     }
     let latest = asked_at.iter().copied().max().unwrap_or_default();
     last_heard_at.retain(|&at| at + view.timeouts().outage > latest);
-    let is_ending = asked_at.len() > last_heard_at.len();
-    if !is_ending {
-        cx.storage.checkpoints.request_save();
-    }
-    is_ending
+    asked_at.len() > last_heard_at.len()
 }
 
 /// Whether a live host has had a SIGTERM, or a stop is under way.

@@ -32,6 +32,13 @@ impl Leavers {
                 self.wait(now, host, DiskUse::Load(step));
             }
         }
+        // The job's last upload may need any host for as long as that lives.
+        if run_state.deadline().is_some()
+            && run_state.spec().store.is_some()
+            && !cx.with_cluster(|it, cluster| it.is_saved(cluster))
+        {
+            leavers.retain(|&host| run_state.assignments().host(host).is_forced_out);
+        }
         if leavers.is_empty() {
             return leavers;
         }

@@ -44,7 +44,11 @@ impl Hosts for HostLookup<'_> {
             leaving: view.is_leaving(host),
             absent_for: view.silent_for(host),
             current: is_working || slot.is_some() && view.is_current(host),
-            signalled: view.session(host).report.leaving,
+            signalled_at: view
+                .session(host)
+                .report
+                .leaving
+                .then_some(view.session(host).staying_at),
             in_user_code: view.session(host).report.activity.phase == HostPhase::UserCode,
             unsaved: view.session(host).report.unsaved,
             needs_state: record.role.target_slot().is_some() && !is_working && !view.has_copy(host),

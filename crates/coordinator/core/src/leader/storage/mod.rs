@@ -196,10 +196,8 @@ impl Storage {
             save_early: run_state.step_to_save_early(),
             groups_max: run_state.groups_max(),
             paused: view.is_paused() || run_state.stored_sums().lacks_disk(),
-            // If every live host has had a SIGTERM, this may be the last save although no stop follows.
             stopping: run_state.phase() == Phase::Stopping
-                || run_state.is_suspended() && run_state.is_held()
-                || view.is_job_ending() && !view.is_asked_to_stop(),
+                || run_state.is_suspended() && run_state.is_held(),
             step_time: view.timing().step.get(),
             hosts: &hosts,
             digests: &|step| run_state.steps().digests(step),

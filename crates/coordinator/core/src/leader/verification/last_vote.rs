@@ -11,10 +11,18 @@ use crate::{
     run_state::Entry,
 };
 
-/// The outcome of the vote, or `None` while a lane has no voter or still waits for one. A vote that
-/// `is_overdue` no longer waits for standbys, which have no part in the vote for a step either.
-pub(crate) fn tally(view: View, is_overdue: bool) -> Option<DigestCheck> {
-    let lanes = view.run_state.spec().ranks().map(|rank| voters(view, rank, is_overdue));
+/// Which live hosts the vote waits for, of those that have yet to apply the last step.
+#[derive(Clone, Copy)]
+pub(crate) enum Awaited {
+    All,
+    /// Standbys have no part in the vote for a step either.
+    Participants,
+    Nobody,
+}
+
+/// The outcome of the vote, or `None` while a lane has no voter or still waits for one.
+pub(crate) fn tally(view: View, awaited: Awaited) -> Option<DigestCheck> {
+    let lanes = view.run_state.spec().ranks().map(|rank| voters(view, rank, awaited));
     let lanes: Vec<_> = lanes.collect::<Option<_>>()?;
     Some(DigestCheck::of(view.run_state, |rank| lanes[rank.index()].clone()))
 }
@@ -26,14 +34,19 @@ pub(crate) fn has_voters(view: View) -> bool {
     view.run_state.spec().ranks().all(|rank| assignments.lane_hosts(rank).any(can_vote))
 }
 
-fn voters(view: View, rank: Rank, is_overdue: bool) -> Option<Vec<(HostId, Digest)>> {
+fn voters(view: View, rank: Rank, awaited: Awaited) -> Option<Vec<(HostId, Digest)>> {
     let run_state = view.run_state;
     let mut voters = Vec::new();
     let has_computed =
         |host| view.group(host).is_some_and(|it| run_state.last_participants().contains(it));
     // The detector blames a host that hangs in its update.
     let is_given_up = |host| {
-        run_state.assignments().host(host).blamed.is_some() || is_overdue && !has_computed(host)
+        run_state.assignments().host(host).blamed.is_some()
+            || match awaited {
+                Awaited::All => false,
+                Awaited::Participants => !has_computed(host),
+                Awaited::Nobody => true,
+            }
     };
     for host in run_state.assignments().lane_hosts(rank) {
         match view.presence(host) {

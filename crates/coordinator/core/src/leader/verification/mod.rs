@@ -21,6 +21,7 @@ use spareline_protocol::{
     Check, Digest, GroupSet, Now, RestoreId, ScriptError, Step, SumHandling, Timeouts,
 };
 
+use self::last_vote::Awaited;
 use self::{
     fatal_batches::FatalBatches,
     review::{Need, SAMPLE_COST_MAX, StepResults},
@@ -34,6 +35,7 @@ use super::{
     hosts::votes::DigestCheck,
     notify,
 };
+use crate::checkpointing::StopDeadline;
 use crate::run_state::{Change, Entry, Membership, Review, RunState};
 
 /// A sampled step repeats the pass and the exchange, and other groups' batches are slower to load.
@@ -193,7 +195,17 @@ impl Verification {
         self.last_vote_began.take_if(|(other, _)| *other != state);
         let (_, since) = *self.last_vote_began.get_or_insert((state, now));
         let view = cx.view();
-        last_vote::tally(view, now > since + view.heartbeat_timeout + view.timing().step.get())
+        let is_overdue = now > since + view.heartbeat_timeout + view.timing().step.get();
+        last_vote::tally(view, if is_overdue { Awaited::Participants } else { Awaited::All })
+    }
+
+    /// The last vote among the hosts that have the state already, once the deadline ends the wait for
+    /// the others. It counts only if they agree, since the others might break a tie.
+    pub fn early_vote(&self, view: View, deadline: StopDeadline) -> Option<DigestCheck> {
+        let (_, since) = self.last_vote_began.filter(|_| !view.run_state.must_retry_replay())?;
+        let vote =
+            deadline.ends_wait(view.now, since).then(|| last_vote::tally(view, Awaited::Nobody));
+        vote.flatten().filter(|it| matches!(it, DigestCheck::Agreed(_)))
     }
 
     /// The entry that is about to be proposed has this membership.
