@@ -34,6 +34,8 @@ _DEVICE_FAULTS = re.compile(
 )
 #: How an error begins that may only mean that another rank has gone.
 LATE_COLLECTIVE = "a collective failed after the loop had ended"
+# A native collective fails with the words of Gloo or of NCCL.
+_FROM_A_PEER = re.compile(f"{LATE_COLLECTIVE}|gloo/transport/|remote process exited")
 #: CUDA's words, by which the leader knows it too. Libraries such as cuBLAS fail with their own.
 DEVICE_ASSERT = "device-side assert"
 #: These ruin a process's GPU too, but are as often the fault of its machine.
@@ -109,7 +111,7 @@ def _die_with(launcher: str) -> None:
 def _report_exit(pid: int) -> None:
     if os.getpid() == pid:
         # The script's set-up may list or open the data, long before a batch is loaded.
-        if any(map(_may_be_an_outage, _causes(getattr(sys, "last_value", None)))):
+        if any(map(_may_be_an_outage, causes(getattr(sys, "last_value", None)))):
             report("lacks_data")
         report("exiting")
 
@@ -163,7 +165,7 @@ def report_error(
         message += f" (after a {DEVICE_ASSERT})"
     is_in_stream = isinstance(during, dict) and "stream" in during
     if _is_not_the_scripts(error) and not (follows_assert or is_in_stream):
-        during = FAULTED if during and any(map(_is_from_hardware, _causes(error))) else None
+        during = FAULTED if during and any(map(_is_from_hardware, causes(error))) else None
     fields = {
         "origin": origin,
         "message": message,
@@ -173,7 +175,7 @@ def report_error(
         "during": during,
         "is_caught": is_caught,
         "block": block,
-        "is_from_a_peer": any(LATE_COLLECTIVE in _words(it) for it in _causes(error)),
+        "is_from_a_peer": any(_FROM_A_PEER.search(_words(it)) for it in causes(error)),
     }
     report({"error": fields})
 
@@ -237,7 +239,7 @@ class CrashReporter:
             report_error(error, during, is_caught=False, block=self.failed_block)
 
 
-def _causes(error: BaseException | None) -> Iterator[BaseException]:
+def causes(error: BaseException | None) -> Iterator[BaseException]:
     """The error itself comes first. Libraries wrap exceptions."""
     seen = set()
     while error is not None and id(error) not in seen:
@@ -248,14 +250,14 @@ def _causes(error: BaseException | None) -> Iterator[BaseException]:
 
 def may_be_a_bug_in_an_update(error: BaseException) -> bool:
     """Whether the script may be at fault. A kernel that crashes twice in one update is."""
-    has_crashed = any(DEVICE_CRASH.search(_words(it)) for it in _causes(error))
+    has_crashed = any(DEVICE_CRASH.search(_words(it)) for it in causes(error))
     return has_crashed or not is_fault_of_a_machine(error)
 
 
 def is_fault_of_a_machine(error: BaseException) -> bool:
     """Whether a device, a disk or a peer has caused it."""
-    is_from_a_peer = any(type(it).__module__ == "torch.distributed" for it in _causes(error))
-    return is_from_a_peer or any(map(_is_from_hardware, _causes(error)))
+    is_from_a_peer = any(type(it).__module__ == "torch.distributed" for it in causes(error))
+    return is_from_a_peer or any(map(_is_from_hardware, causes(error)))
 
 
 def _is_from_hardware(error: BaseException) -> bool:
@@ -264,7 +266,7 @@ def _is_from_hardware(error: BaseException) -> bool:
 
 
 def _is_not_the_scripts(error: BaseException) -> bool:
-    is_ours = any(isinstance(it, SparelineError | SystemExit) for it in _causes(error))
+    is_ours = any(isinstance(it, SparelineError | SystemExit) for it in causes(error))
     return is_ours or is_fault_of_a_machine(error)
 
 

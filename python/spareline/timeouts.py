@@ -59,6 +59,9 @@ ANNOUNCEMENT_S = 0.2
 
 #: The leader decides which host is late, so PyTorch's own timeout is only a last resort.
 BACKEND_MIN = timedelta(minutes=30)
+#: A native collective has no other way to end, and a pause must cost no process. This is nearly the
+#: most milliseconds that fit in the 32 bits which some backends have for them.
+NATIVE_COLLECTIVE = timedelta(days=24)
 #: PyTorch cannot interrupt the start of a communicator, but gives it up after this time. All ranks
 #: have met by then, and nobody waits for a start that was aborted.
 NCCL_START = timedelta(minutes=5)

@@ -208,7 +208,7 @@ class Router:
         self.methods.append(call.method)
 
 router, tensor = Router(), torch.ones(4, device="cuda")
-GroupFactory(router)
+GroupFactory(router).take_over()
 dist.init_process_group("nccl", store=dist.HashStore(), rank=0, world_size=2)
 try:
     dist.batch_isend_irecv([dist.P2POp(dist.isend, tensor, 1)])

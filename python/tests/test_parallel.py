@@ -279,7 +279,7 @@ from unittest.mock import Mock
 from spareline import torch_compat
 from spareline.parallel.process_group import GroupFactory
 handler = Mock(**{"call.return_value": torch_compat.finished_work([])})
-GroupFactory(handler)
+GroupFactory(handler).take_over()
 dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=2)
 dist.group.WORLD._backend_names = {"cpu": "nccl"}
 batch_isend_irecv([dist.P2POp(each, torch.ones(1), 1) for each in (dist.isend, dist.irecv)])

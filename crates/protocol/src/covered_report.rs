@@ -43,5 +43,6 @@ impl Report {
             || self.deaf
             || self.leaving
             || self.restarting
+            || self.ties == crate::Ties::Broken
     }
 }

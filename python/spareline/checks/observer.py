@@ -70,6 +70,7 @@ class Observer:
         gradients.on_backward = self._after_accumulation
         if group is not None:
             group.router.before_sum = probes.edits.begin_sum
+            group.router.are_gradients = probes.edits.are_gradients
 
         # What the script and its trainer declare.
         self.watch_loop, self.watch_hooks = body.watch_loop, body.watch_hooks

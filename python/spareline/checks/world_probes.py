@@ -18,6 +18,7 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.utils.module_tracker import ModuleTracker
 
+from spareline import torch_compat
 from spareline.checks.fake_process_group import fake_process_group
 from spareline.checks.probes import TOLERANCE, Probes
 from spareline.checks.requests import Batch, Passes, PassRequest
@@ -28,8 +29,8 @@ from spareline.layout import local
 from spareline.parallel.process_group import (
     METHODS,
     STATISTICS_MAX,
-    ProxyGroup,
     share_memory,
+    subgroup_of,
     tensors_in,
 )
 from spareline.tensors import spread, storage_address
@@ -300,7 +301,10 @@ class _Skew:
     def applied(self) -> Iterator[None]:
         kind = type(dist.group.WORLD)
         with ExitStack() as patches:
-            for name in METHODS.keys() & vars(kind).keys():
+            # C++ calls the methods of a native group without a look at its Python class.
+            if is_native := kind is dist.ProcessGroup:
+                patches.enter_context(torch_compat.rewriting_collectives(self._skew_native))
+            for name in () if is_native else METHODS.keys() & vars(kind).keys():
                 if name.replace("_", "").startswith(("allreduce", "allgather")):
                     patches.callback(setattr, kind, name, vars(kind)[name])
                     setattr(kind, name, self._wrap(kind, name))
@@ -308,14 +312,20 @@ class _Skew:
 
     def _wrap(self, kind: type, name: str) -> Callable[..., Any]:
         method = getattr(kind, name)
-        change = self._reduce if "reduce" in name else self._gather
 
         def skewed(group: dist.ProcessGroup, *args: Any, **kwargs: Any) -> Any:
-            if self._spans_data_ranks(group) and not ModuleTracker().is_bw:
-                args = change(args, [*args, *kwargs.values()][-1])
+            args = self._skew(name, group, args, [*args, *kwargs.values()][-1])
             return method(group, *args, **kwargs)
 
         return skewed
+
+    def _skew_native(self, name: str, group: dist.ProcessGroup, args: Any, options: Any) -> Any:
+        return self._skew(name, group, args, options) if subgroup_of(group) else args
+
+    def _skew(self, name: str, group: dist.ProcessGroup, args: Any, options: Any) -> Any:
+        if not self._spans_data_ranks(group) or ModuleTracker().is_bw:
+            return args
+        return (self._reduce if "reduce" in name else self._gather)(args, options)
 
     def _reduce(self, args: tuple[Any, ...], options: Any) -> tuple[Any, ...]:
         operation = getattr(options, "reduceOp", None)
@@ -351,7 +361,7 @@ class _Skew:
             torch.atleast_1d(tensor.data).mul_(2)[..., ::2].mul_(2)
 
     def _spans_data_ranks(self, group: dist.ProcessGroup) -> bool:
-        ranks = group.subgroup.ranks if isinstance(group, ProxyGroup) else (0,)
+        ranks = subgroup.ranks if (subgroup := subgroup_of(group)) else (0,)
         reached, everyone = {self._data_ranks[rank] for rank in ranks}, set(self._data_ranks)
         # Several ranks with one batch communicate for tensor or context parallelism.
         return reached == everyone and (len(reached) > 1 or len(ranks) == 1)

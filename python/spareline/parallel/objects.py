@@ -13,7 +13,7 @@ import torch.distributed as dist
 from torch import Tensor
 
 from spareline import torch_compat
-from spareline.parallel.process_group import ProxyGroup
+from spareline.parallel.process_group import subgroup_of
 from spareline.parallel.replica_group import ReplicaGroup
 from spareline.parallel.setup_record import OBJECT_HEADER_BYTES
 
@@ -53,4 +53,5 @@ def authenticate(ranks: ReplicaGroup) -> None:
 
 def _is_among_ranks(group: dist.ProcessGroup | None) -> bool:
     group = group or dist.group.WORLD
-    return isinstance(group, ProxyGroup) and len(group.subgroup.ranks) > 1
+    subgroup = subgroup_of(group) if isinstance(group, dist.ProcessGroup) else None
+    return subgroup is not None and len(subgroup.ranks) > 1

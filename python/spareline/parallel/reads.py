@@ -42,6 +42,10 @@ class Reads:
         self._works: list[tuple[dist.Work, object]] = []
         self._is_guarding = self._is_in_update = False
 
+    def leave_script_alone(self) -> None:
+        """For a script whose collectives are never aborted."""
+        self._is_guarding = True
+
     def note(self, work: dist.Work | None = None, owner: object = None) -> None:
         """Follows a launch that nothing has confirmed: an asynchronous one, or one in a pass."""
         if work is None:

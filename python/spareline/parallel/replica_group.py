@@ -5,6 +5,7 @@ import threading
 from collections.abc import Iterator, Sequence
 from concurrent.futures import wait
 from contextlib import contextmanager, suppress
+from datetime import timedelta
 from enum import Enum, auto
 from typing import Any
 
@@ -30,12 +31,9 @@ _AGREED_VALUES_MAX = 4
 _current: "ReplicaGroup | None" = None
 
 
-def join(
-    connection: Connection, slot: Task.Prepare, backends: Backends, device: torch.device | None
-) -> "ReplicaGroup":
+def join(group: "ReplicaGroup") -> None:
     global _current
-    _current = ReplicaGroup(connection, slot, backends, device)
-    return _current
+    _current = group
 
 
 def current() -> "ReplicaGroup | None":
@@ -50,6 +48,8 @@ class _Phase(Enum):
 
 
 class ReplicaGroup:
+    """Its script's process groups are proxies. In a `NativeGroup` they are PyTorch's own."""
+
     def __init__(
         self,
         connection: Connection,
@@ -70,8 +70,9 @@ class ReplicaGroup:
         self.has_failed = False
         #: The thread that is applying a step without the other ranks, and must not call them.
         self._updating_alone: threading.Thread | None = None
+        self._factory = GroupFactory(self)
         # Spareline's own collectives have a process group that the script cannot reach.
-        self._own: ProxyGroup = GroupFactory(self).create(
+        self._own: ProxyGroup = self._factory.create(
             tuple(range(self.size)), self.rank, backends, "spareline"
         )
         server = connection.store
@@ -81,6 +82,12 @@ class ReplicaGroup:
         self._last_met: GroupMembers | None = None
         #: Names the processes of its first.
         self._first_met: str | None = None
+
+    def init_default_group(self, backend: str, timeout: timedelta | None) -> None:
+        self._factory.take_over()
+        dist.init_process_group(
+            backend, store=dist.HashStore(), rank=self.rank, world_size=self.size, timeout=timeout
+        )
 
     def add(self, subgroup: Subgroup) -> None:
         self.router.add(subgroup, is_late=self._phase is _Phase.TRAINING)
@@ -94,14 +101,17 @@ class ReplicaGroup:
             return self.router.call(call)
         if self._phase is _Phase.SETUP:
             return self.setup.call(call)
+        self._check_call(call.method)
+        return self.router.call(call)
+
+    def _check_call(self, method: str) -> None:
         # Another thread may be at work meanwhile, as for an asynchronous checkpoint.
         if self._updating_alone is threading.current_thread():
             raise refusal(
-                f"the optimizer or on_step called the collective `{call.method}`, but a rank "
+                f"the optimizer or on_step called the collective `{method}`, but a rank "
                 "that is catching up applies steps without its group",
                 "sum statistics with run.step(stats=...), or pass Run(collective_update=True)",
             )
-        return self.router.call(call)
 
     def end_setup(self, device: torch.device) -> Any:
         """Returns what the predecessor's first warm-up pass showed, if set-up ran from a record."""
@@ -133,6 +143,15 @@ class ReplicaGroup:
         self.router.expect_late_groups(has_replacement=len(set(firsts)) > 1)
         self.setup.settle(members.peers)
         return any(needs)
+
+    def is_broken_after(self, error: BaseException | None) -> bool:
+        """Whether a lost rank may explain an exception. A `for` loop has only `None` to pass."""
+        return self.router.failure is not None
+
+    def discard_pass(self) -> bool:
+        """Returns whether this process may ever run another."""
+        self.router.abort("a pass was discarded")
+        return True
 
     def all_have(self, *values: int) -> bool:
         """Whether every rank passed these same values."""

@@ -64,6 +64,8 @@ class GroupSetup:
         #: Names the processes that ran this set-up together. `None` before the first collective.
         self.session: str | None = None
         self._secret = ""
+        #: Without this there is no record, and only the leader asks a process to start over.
+        self.may_replay = True
         #: The record that is being written or read. `None` if this set-up cannot be recorded.
         self._record: Record | None = None
         #: The entries that are still to be replayed. `None` unless set-up runs from a record.
@@ -82,7 +84,7 @@ class GroupSetup:
         self._watch: Watch | None = None
 
     def call(self, call: Call) -> dist.Work | None:
-        self._begin()
+        self.begin()
         if self._replay is not None:
             return self._replay_call(call, self._replay)
         if self._record is None:
@@ -109,12 +111,12 @@ class GroupSetup:
 
     def secret(self) -> str:
         """Known only to the processes that ran this set-up together, and to their replacements."""
-        self._begin()
+        self.begin()
         return self._secret
 
     def recorded_findings(self) -> Any:
         """Ends the script's own set-up. Returns `None` if the group must now warm up together."""
-        self._begin()
+        self.begin()
         if self._replay is None:
             return None
         if next(self._replay, None) is not None:
@@ -155,7 +157,8 @@ class GroupSetup:
             if self._rank in record_holders(rank, self._ranks):
                 Record.delete(self._store, rank)
 
-    def _begin(self) -> None:
+    def begin(self) -> None:
+        """Waits for a record, or for the processes with which this one runs its set-up."""
         if self.session is None:
             # The failure detector then knows that this rank waits for a slower one.
             self._host.begin_wait()
@@ -164,12 +167,15 @@ class GroupSetup:
             finally:
                 self._host.end_wait()
             self._store.set(_SESSION.format(self.session), "")
-            in_background("restart requests", self._watch_for_requests)
+            if self.may_replay:
+                in_background("restart requests", self._watch_for_requests)
+            else:
+                self._record = None
 
     def _choose_session(self) -> None:
         while self.session is None:
             assignment = self._assignment()
-            if assignment.peers and (record := self._fetch_record()):
+            if assignment.peers and self.may_replay and (record := self._fetch_record()):
                 self._record, self._replay = record, iter(record.entries)
                 self._secret, self.session = record.secret, record.session
             elif assignment.peers and assignment.is_member:

@@ -196,7 +196,7 @@ class Sharding:
     def is_caused_by_a_lost_rank(self, error: BaseException) -> bool:
         """Libraries wrap exceptions, and an aborted NCCL kernel leaves garbage to trip over."""
         is_own = isinstance(error, SparelineError) or is_out_of_memory(error)
-        return self.group.router.failure is not None and not is_own
+        return self.group.is_broken_after(error) and not is_own
 
     def rendezvous(self, members: GroupMembers) -> bool:
         """Returns whether all ranks must now run a warm-up pass, and then call `end_warmup`."""
@@ -262,7 +262,8 @@ class Sharding:
     def discard_pass(self) -> None:
         """Cleans up after an exception that a failed collective raised inside the script's code."""
         self._needs_warmup = True
-        self.group.router.abort("a pass was discarded")
+        if not self.group.discard_pass():
+            return
         if self._state.device.type == "cuda" and not REVOKES_NCCL:
             # An interrupted batch of sends leaves this thread inside ncclGroupStart for good.
             raise RestartRequired("a pass was aborted, and this PyTorch cannot reset NCCL")

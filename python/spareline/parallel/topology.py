@@ -20,7 +20,7 @@ from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.heuristics import Check, unless_unreadable
 from spareline.layout import Part, Region, layout_of, local, region_of, whole_shape
-from spareline.parallel.process_group import STATISTICS_MAX, Call, Flow, ProxyGroup
+from spareline.parallel.process_group import STATISTICS_MAX, Call, Flow, subgroup_of
 from spareline.state import digest
 from spareline.tensors import spread, storage_of
 from spareline.torch_compat import FsdpGroup, fsdp_groups, fsdp_modules, fsdp_phases
@@ -152,10 +152,10 @@ class Traffic:
         of_script = self._of_script | (self._of_modules & self._of_backward)
         of_experts = _groups_of_experts(self._model)
         for group in torch_compat.process_groups():
-            if isinstance(group, ProxyGroup) and group.subgroup.name in self._senders:
-                ranks, name = set(group.subgroup.ranks), group.getGroupDesc()
+            if (subgroup := subgroup_of(group)) and subgroup.name in self._senders:
+                ranks, name = set(subgroup.ranks), group.group_desc
                 if ranks in [sharded_over, *of_fsdp]:
-                    is_explained = group.subgroup.name not in of_script
+                    is_explained = subgroup.name not in of_script
                 else:
                     is_explained = bool(_DATA_PARALLEL.search(name))
                 is_explained |= (

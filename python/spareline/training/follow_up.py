@@ -135,7 +135,7 @@ class FollowUp:
         sharding, device = self._trainer.sharding, self._trainer.state.device
         block, is_fault = self._failed_block or (None, False)
         is_fault |= isinstance(error, GroupBroken) or has_caught_sigterm()
-        is_fault |= sharding is not None and sharding.group.router.failure is not None
+        is_fault |= sharding is not None and sharding.group.is_broken_after(error)
         is_fault |= error is not None and launcher.is_fault_of_a_machine(error)
         if self._begun is not None and not is_fault:
             with suppress(RuntimeError):  # A GPU that has failed raises here.

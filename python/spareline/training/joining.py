@@ -4,20 +4,24 @@ import os
 import time
 from datetime import timedelta
 from functools import partial
-from typing import NamedTuple
+from typing import Literal, NamedTuple, get_args
 
 import torch
 import torch.distributed as dist
 
 from spareline import launcher, timeouts, torch_compat
 from spareline._native import Task
-from spareline.connection import Connection
+from spareline.connection import Connection, setting
 from spareline.environment import set_variables
 from spareline.errors import ExitReason, RestartRequired, RunExit, refusal
 from spareline.gradients import ports, witness
 from spareline.parallel import objects, replica_group
 from spareline.parallel.backends import Backends
+from spareline.parallel.native_group import NativeGroup
+from spareline.parallel.replica_group import ReplicaGroup
 from spareline.training.rendezvous_watch import SetupWatch
+
+ProcessGroups = Literal["proxy", "native"]
 
 
 class RunShape(NamedTuple):
@@ -36,6 +40,7 @@ def init_process_group(
     *,
     timeout: timedelta | None = None,
     device_id: torch.device | int | None = None,
+    process_groups: ProcessGroups | None = None,
 ) -> RunShape:
     """Takes the place of `torch.distributed.init_process_group` for a sharded model.
 
@@ -46,7 +51,11 @@ def init_process_group(
         backend: As for PyTorch. By default, NCCL for CUDA tensors and Gloo for CPU tensors.
         timeout: Only a timeout above 30 minutes has an effect: the leader decides who is late.
         device_id: This process's GPU. By default it is that of the first CUDA tensor that a
-            collective gets, or else the model's.
+            collective gets, or else the model's. Native groups take the current GPU if the script
+            has used one, and else that of `LOCAL_RANK`.
+        process_groups: With "proxy", the other ranks keep their processes when one is lost. With
+            "native", the script gets PyTorch's own process groups, and all processes of a broken
+            group start again. By default it is `SPARELINE_PROCESS_GROUPS`, or else "proxy".
 
     Returns:
         The size and the seed of the run, as for dividing a global batch among the groups.
@@ -59,6 +68,7 @@ def init_process_group(
             "torch.distributed is already initialized",
             "call spareline.init_process_group() once, in place of PyTorch's own",
         )
+    kind = _kind_of_group(process_groups or setting("PROCESS_GROUPS") or "proxy")
     device = torch.device("cuda", device_id) if isinstance(device_id, int) else device_id
     if device is not None and device.type == "cuda":
         torch.cuda.set_device(device)
@@ -83,13 +93,24 @@ def init_process_group(
             launcher.report("released")
         raise RunExit(ExitReason.RELEASED if is_released else ExitReason.NO_FINAL_WEIGHTS)
     _take_rank(connection, slot, is_rank_unread)
-    group = replica_group.join(connection, slot, Backends.named(backend, timeout), device)
+    group = kind(connection, slot, Backends.named(backend, timeout), device)
+    replica_group.join(group)
     group.setup.watch = partial(SetupWatch, group)
     objects.authenticate(group)
-    dist.init_process_group(
-        backend, store=dist.HashStore(), rank=slot.rank, world_size=slot.ranks, timeout=timeout
-    )
+    group.init_default_group(backend, timeout)
     return RunShape(slot.groups, slot.ranks, slot.seed)
+
+
+def _kind_of_group(process_groups: str) -> type[ReplicaGroup]:
+    if process_groups not in get_args(ProcessGroups):
+        raise refusal(
+            f"process_groups, or else SPARELINE_PROCESS_GROUPS, is {process_groups!r}",
+            f"choose one of {get_args(ProcessGroups)}",
+        )
+    if process_groups == "proxy":
+        return ReplicaGroup
+    torch_compat.check_native_groups()
+    return NativeGroup
 
 
 def _take_rank(connection: Connection, slot: Task.Prepare, is_rank_unread: bool) -> None:

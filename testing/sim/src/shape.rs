@@ -112,6 +112,8 @@ pub struct Shape {
     pub has_collectives: bool,
     /// What a rank of a sharded model cannot do alone. Such hosts join before they build the model.
     pub needs_group: Option<NeedsGroup>,
+    /// Whether those collectives are PyTorch's own, which connect once and cannot be aborted.
+    pub has_native_groups: bool,
     pub determinism: Determinism,
     pub script: Option<Script>,
 }
@@ -158,6 +160,7 @@ impl Shape {
             transfer_abort_chance: 0.0,
             has_collectives: false,
             needs_group: None,
+            has_native_groups: false,
             determinism: Determinism::Always,
             script: None,
         }
@@ -207,6 +210,7 @@ impl Shape {
             transfer_abort_chance: 0.03,
             has_collectives: rng.chance(0.35),
             needs_group: None,
+            has_native_groups: false,
             meeting_time: rng.between(ms(100), secs(3)) * u32::from(rng.chance(0.1)),
             sum_files_max: None,
             sum_sync_time: match rng.within(1..=10) {

@@ -17,6 +17,7 @@ mod hangs;
 mod last_step;
 mod lateness;
 mod live_copies;
+mod native_groups;
 mod networks;
 mod old_disks;
 mod open_bugs;

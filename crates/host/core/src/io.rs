@@ -65,6 +65,10 @@ pub enum Event {
     Leave,
     /// The process is about to start over, in order to fit the slot that it has been given.
     Restart,
+    /// The same for this reason, and the host is to end the process.
+    StartOver(String),
+    /// The trainer has news about its process groups.
+    Ties(crate::ties::TieNews),
     /// The trainer has these settings, and has built this rank. It must say so before its first task
     /// with the model state.
     Settings(Rank, Box<Settings>),
@@ -172,6 +176,8 @@ pub enum Effect {
     End(Ending),
     /// The trainer hangs. End the process without its help, so that the launcher starts a new one.
     Abort,
+    /// End the process without the trainer's help, and ask the launcher for a new one, for this reason.
+    StartOver(String),
     /// Write every thread's stack to the log, and answer with an [`Event::Diagnosis`] if there are any.
     ShowStacks,
     /// Work on the files of the stored sums. These tasks are carried out in order, on another thread.

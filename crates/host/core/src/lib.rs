@@ -58,6 +58,7 @@ mod stored_sums;
 mod task;
 #[cfg(test)]
 mod testing;
+mod ties;
 mod trainer;
 mod transfer;
 mod view;
@@ -70,5 +71,6 @@ pub use self::{
     machine::{Config, Host},
     step::{AllReduce, HostExchange, Participants},
     task::*,
+    ties::TieNews,
     view::ClusterView,
 };

@@ -1,6 +1,6 @@
 //! Whether the host is still part of the run.
 
-use spareline_protocol::{Ending, FinalState};
+use spareline_protocol::{Ending, FinalState, Now};
 
 #[derive(Debug, Default)]
 enum Stage {
@@ -17,6 +17,8 @@ enum Stage {
 pub struct Lifecycle {
     stage: Stage,
     wants_to_leave: bool,
+    /// When the process is to end so that another can start, and why.
+    restart: Option<(Now, String)>,
     /// The state that the leader says the run has stopped with.
     pub final_state: Option<FinalState>,
 }
@@ -37,6 +39,16 @@ impl Lifecycle {
     /// The process was asked to stop. It keeps working until the leader has replaced it.
     pub fn request_leave(&mut self) {
         self.wants_to_leave = true;
+    }
+
+    /// The process is to end at this time, whatever its trainer is doing then.
+    pub fn start_over(&mut self, at: Now, reason: String) {
+        self.restart.get_or_insert((at, reason));
+    }
+
+    /// The reason for a restart whose time has come.
+    pub fn take_due_restart(&mut self, now: Now) -> Option<String> {
+        self.restart.take_if(|(at, _)| now >= *at).map(|(_, reason)| reason)
     }
 
     /// No leader is there to release the host, so a host that wants to leave releases itself.

@@ -126,6 +126,7 @@ impl Reporter {
         let is_news = (report.holding, report.ready_for, &report.trouble, &report.passes)
             != (last.holding, last.ready_for, &last.trouble, &last.passes)
             || report.reception != last.reception
+            || report.ties != last.ties
             || report.follow_up != last.follow_up;
         if !(is_heartbeat || is_news || report.restarting != last.restarting) {
             return None;

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use spareline_host_core::{Done, Event, GroupMembers};
+use spareline_host_core::{Done, Event, GroupMembers, TieNews};
 use spareline_node::Hooks;
 use spareline_protocol::{
     Ending, EvaluationAnswer, EvaluationRequest, Generation, Model, Peer, Rank, Refusal, Settings,
@@ -127,6 +127,16 @@ impl Host {
     /// Asks the leader to keep this host's slot while its process starts over.
     pub fn announce_restart(&self) {
         self.tell(Local::Event(Event::Restart));
+    }
+
+    /// Announces a restart, and ends the process a moment later, whatever its other threads are doing.
+    pub fn start_over(&self, reason: String) {
+        self.tell(Local::Event(Event::StartOver(reason)));
+    }
+
+    /// For a trainer whose process groups connect only once.
+    pub fn report_ties(&self, news: TieNews) {
+        self.tell(Local::Event(Event::Ties(news)));
     }
 
     /// Tells the leader the trainer's settings, and which rank it has built.

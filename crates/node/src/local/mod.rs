@@ -52,8 +52,8 @@ impl Listing {
 /// The variable that lists the other users who may read the status page without credentials.
 pub const MONITOR_USERS: &str = "SPARELINE_MONITOR_USERS";
 
-/// A command for a node that takes nothing from the user's shell but the settings of its log, and
-/// the users who are trusted with stores.
+/// A command for a node that takes nothing from the user's shell but the settings of its log, the
+/// users who are trusted with stores, and the kind of its process groups.
 ///
 /// The shell's variables may point at a real run, which this node must never join. The node gets
 /// its own process group, so that it does not receive the Ctrl-C meant for its parent.
@@ -62,6 +62,7 @@ pub fn node_command(program: impl AsRef<OsStr>) -> Command {
     for (name, _) in env::vars_os() {
         let text = name.to_string_lossy();
         let is_kept = text.starts_with("SPARELINE_LOG")
+            || text == "SPARELINE_PROCESS_GROUPS"
             || [crate::ownership::STORE_USERS, MONITOR_USERS].contains(&&*text);
         if text.starts_with("SPARELINE_") && !is_kept {
             command.env_remove(&name);

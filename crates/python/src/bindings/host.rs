@@ -399,6 +399,27 @@ impl Host {
         self.running().map(|host| host.announce_restart())
     }
 
+    /// Ends the process a moment later with status 75. The host keeps its slot.
+    fn start_over(&self, reason: String) -> PyResult<()> {
+        self.running().map(|host| host.start_over(reason))
+    }
+
+    /// The script will get process groups that connect only once.
+    fn want_ties(&self) -> PyResult<()> {
+        self.running().map(|host| host.report_ties(host::TieNews::Wanted))
+    }
+
+    /// Those groups connect these processes. The leader restarts all of them when one is replaced.
+    fn make_ties(&self, incarnations: Vec<u64>) -> PyResult<()> {
+        let met = incarnations.into_iter().map(spareline_protocol::Incarnation).collect();
+        self.running().map(|host| host.report_ties(host::TieNews::Made(met)))
+    }
+
+    /// Those groups cannot be used again.
+    fn break_ties(&self) {
+        self.running.lock().iter().for_each(|host| host.report_ties(host::TieNews::Broken));
+    }
+
     /// Follows the pipe of `catch_sigterm` until it has a zero, and leaves at each signal. It does
     /// that without the GIL, which a script that hangs in C code may keep for good.
     fn leave_on_sigterm(&self, py: Python<'_>, pipe: RawFd, reports: Option<PathBuf>) {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use spareline_host_core::{Config, Effect, Event, Host, MemberId, Route};
+use spareline_host_core::{Config, Effect, Event, Host, MemberId, Route, TieNews};
 use spareline_protocol::{Chunk, Identity, Incarnation, LogId, Model, Now, Peer, Up};
 
 use crate::{
@@ -64,6 +64,9 @@ impl World {
             remembered: foreign.or(host.disk.remembered),
             exchange: (!self.shape.own_exchange).then_some(spareline_all_reduce::over_tcp),
         }));
+        if self.shape.has_native_groups {
+            self.tell_host(node, Event::Ties(TieNews::Wanted));
+        }
         self.tell_host(node, Event::Wake);
     }
 
@@ -222,6 +225,11 @@ impl World {
                 }
                 self.after(ms(1), node, Local::Exit);
                 self.event_queue.add(self.now + ms(1000), SimEvent::Start(node));
+            }
+            Effect::StartOver(reason) => {
+                self.trace_summary(|world| format!("{} starts over: {reason}", world.name(node)));
+                self.after(Duration::ZERO, node, Local::Exit);
+                self.event_queue.add(self.now + ms(5000), SimEvent::Start(node));
             }
             Effect::SumSettled(step) => {
                 self.check_script_waited(node, spareline_protocol::Step(step))

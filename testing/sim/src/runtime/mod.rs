@@ -8,6 +8,7 @@ mod data;
 mod faults;
 mod host;
 mod monitor;
+mod native_groups;
 mod network;
 mod operator;
 mod process;

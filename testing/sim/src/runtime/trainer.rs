@@ -41,7 +41,7 @@ fn changes_state(task: &Task) -> bool {
 }
 
 /// Whether two hosts' tasks are the same collective call.
-fn is_same_call(one: &Task, other: &Task) -> bool {
+pub(super) fn is_same_call(one: &Task, other: &Task) -> bool {
     match (one, other) {
         (Task::Rendezvous(a), Task::Rendezvous(b)) => {
             (a.version, &a.peers) == (b.version, &b.peers)
@@ -136,6 +136,7 @@ impl World {
             task,
             done_at,
             is_cancelled: false,
+            is_inside: false,
             is_deferred,
             is_repeated: false,
             blocked_since: None,
@@ -152,6 +153,7 @@ impl World {
         if is_aborted && !self.checker.log.was_over_budget() {
             self.breach(Rule::Trainer, format!("{} uses an aborted communicator", self.name(node)));
         }
+        self.enter_native_pass(node);
         self.look_again(takes, node);
     }
 
@@ -164,7 +166,9 @@ impl World {
     }
 
     pub(super) fn cancel_task(&mut self, node: Node) {
-        if let Some(running) = &mut self.hosts[node.0].trainer.running {
+        if let Some(running) = &mut self.hosts[node.0].trainer.running
+            && !running.is_inside
+        {
             running.is_cancelled = true;
             let delay = self.rng.up_to(ms(30));
             self.look_again(delay, node);
@@ -245,15 +249,21 @@ impl World {
         if matches!(running.task, Task::Apply { .. }) && self.shape.update_needs_group() {
             return self.go_on_with_group_update(node);
         }
+        if matches!(running.task, Task::Prepare { .. }) && self.awaits_new_processes(node) {
+            self.tie_if_all_are_new(node);
+            self.report_collective(node, true);
+            return self.look_again(POLL, node);
+        }
         let collective_peers = self.collective_peers(&running.task);
         let is_broken = collective_peers.iter().any(|&peer| !self.is_running(peer));
+        let may_raise = is_broken && !running.is_inside;
         let is_linked = |a: &Peer| {
             collective_peers.iter().all(|&b| self.can_talk(Self::node_of(*a), Self::node_of(b)))
         };
         let has_met = !is_broken
             && collective_peers.iter().all(|&peer| self.is_in_call(peer, node))
             && collective_peers.iter().all(is_linked);
-        if running.is_cancelled || is_broken && self.rng.chance(0.3) || self.gives_up(node) {
+        if running.is_cancelled || may_raise && self.rng.chance(0.3) || self.gives_up(node) {
             self.answer(node, Done::Failed);
         } else if !has_met {
             self.report_collective(node, true);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use spareline_host_core::{GroupMembers, Task};
-use spareline_protocol::{Generation, Slot, Step};
+use spareline_protocol::{Generation, Peer, Slot, Step};
 
 use crate::{model::Slice, state::node::Node, time::Time};
 
@@ -28,6 +28,8 @@ pub struct Trainer {
     pub miscomputed_in: Option<Step>,
     /// The group that it last met with.
     pub members: Option<GroupMembers>,
+    /// The only processes that it can compute with, if its process groups are native.
+    pub tied_to: Vec<Peer>,
     /// The last step that it could not apply with that group.
     pub given_up: Step,
     /// How often that has happened since it last applied a step as a participant.
@@ -95,6 +97,8 @@ pub struct Running {
     pub task: Task,
     pub done_at: Time,
     pub is_cancelled: bool,
+    /// All ranks have begun this pass, and nothing takes them out of its native collectives.
+    pub is_inside: bool,
     /// The script holds this pass back.
     pub is_deferred: bool,
     /// The script has been given the step that this task repeats.

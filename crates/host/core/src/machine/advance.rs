@@ -1,6 +1,8 @@
 //! Then the host does whatever follows from all that it knows, no matter what the event was.
 
-use spareline_protocol::{Generation, Now, Reception, Request, SaveBudget, StepPhase, TroubleKind};
+use spareline_protocol::{
+    Generation, Now, Reception, Request, SaveBudget, StepPhase, Ties, TroubleKind,
+};
 
 use super::Host;
 use super::SAVE_BUFFER_BYTES_MIN;
@@ -54,6 +56,11 @@ impl Host {
         {
             self.out.extend(self.final_state());
             self.out.push(Effect::End(ending));
+            // Nothing frees a trainer from a native collective with a rank that has gone.
+            if self.mates.ties() == Ties::Broken && !self.trainer.is_idle() {
+                let at = now + self.view.spec().map(|it| it.timeouts.stall).unwrap_or_default();
+                self.lifecycle.start_over(at, "it still waits for a rank that has gone".into());
+            }
         }
     }
 
@@ -273,6 +280,7 @@ impl Host {
         let may_meet = self.slice.verified().is_some()
             || self.update_needs_group()
             || self.config.exchange.is_none();
+        let may_meet = may_meet && self.mates.ties() != Ties::Broken;
         if !has_trouble && let Some(order) = self.rendezvous.next_task(&self.view, may_meet) {
             return Some(order);
         }

@@ -113,6 +113,11 @@ impl Host {
                 self.reporter.has_urgent_news |= is_urgent;
             }
             Event::Restart => self.reporter.is_restarting = true,
+            Event::StartOver(reason) => self.start_over(now, reason),
+            Event::Ties(news) => {
+                self.mates.on_news(news, self.view.group_peers());
+                self.reporter.has_urgent_news = true;
+            }
             Event::Settings(rank, settings) => {
                 let request = self.reporter.settings.insert(Request::Settings(rank, settings));
                 self.control.send(request.clone(), out);
@@ -201,13 +206,22 @@ impl Host {
 
             Notice::Hung => self.out.push(Effect::Abort),
             Notice::ShowStacks => self.out.push(Effect::ShowStacks),
+            Notice::StartOver(reason) => self.start_over(now, reason),
             Notice::Unheard => {}
         }
+    }
+
+    /// The process stays until the leader can have heard that its slot is to be kept, and so can the
+    /// hosts that it relays for.
+    fn start_over(&mut self, now: Now, reason: String) {
+        (self.reporter.is_restarting, self.reporter.has_urgent_news) = (true, true);
+        self.lifecycle.start_over(now + self.view.heartbeat(), reason);
     }
 
     fn on_assigned(&mut self, assignment: Option<Assignment>) {
         self.view.assign(assignment);
         self.reporter.on_assigned(&self.view);
+        self.mates.on_assigned(self.view.group_peers());
         self.rendezvous.on_assigned(self.view.slot());
         self.control.on_assigned(&self.view);
         if let Some(Err(reason)) = self.view.slot().map(|slot| self.slice.on_assigned(slot)) {

@@ -83,6 +83,7 @@ impl Host {
             unsaved: self.snapshots.failed_save(),
             leaving: self.lifecycle.wants_to_leave(),
             restarting: self.reporter.is_restarting,
+            ties: self.mates.ties(),
             built: self.slice.layout().and_then(|layout| layout.built),
             follow_up: self.follow_ups.report(&self.view),
             missed_earlier: match self.view.last_committed().0 {

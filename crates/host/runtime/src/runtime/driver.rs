@@ -26,6 +26,9 @@ use super::{
 };
 use crate::{error::no_resources, task_queue::TaskQueue};
 
+/// The exit status with which a healthy process asks its launcher for a new one.
+const RESTART_REQUIRED: i32 = 75;
+
 pub(super) struct Driver {
     pub machine: Machine,
     pub started: Instant,
@@ -227,6 +230,13 @@ impl Driver {
                 self.task_queue.end(ending);
             }
             Effect::ShowStacks => self.context.diagnostics.show_stacks(self.local.clone()),
+            Effect::StartOver(reason) => {
+                tracing::warn!("this process must start over: {reason}");
+                spareline_node::report_to_launcher("committed", self.machine.last_committed().0);
+                spareline_node::report_to_launcher("restart", reason);
+                // SAFETY: it ends the process, and runs no handler that could wait for the trainer.
+                unsafe { libc::_exit(RESTART_REQUIRED) }
+            }
             Effect::Abort => self.context.diagnostics.abort(),
         }
     }

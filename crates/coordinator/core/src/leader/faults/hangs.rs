@@ -92,6 +92,7 @@ pub(super) fn restart_hung_hosts(cx: &mut Context) {
     let is_left_out = |host| {
         !view.is_paused()
             && !view.participates(host)
+            && !view.may_wait_for_a_mate(host)
             && view.session(host).report.activity.phase == HostPhase::Compute
     };
     // Its trainer would never get to exit, and would keep its machine from being drained. A pass

@@ -35,7 +35,8 @@ impl<'a> Copies<'a> {
     }
 
     fn live_copy(&self, host: HostId) -> Option<Rank> {
-        self.view.copy(host).filter(|_| self.view.is_alive(host))
+        let stays = self.view.is_alive(host) && !self.view.session(host).told.start_over;
+        self.view.copy(host).filter(|_| stays)
     }
 
     /// The hosts that have a copy of this rank, those with a slot first.

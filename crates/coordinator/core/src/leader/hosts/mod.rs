@@ -19,6 +19,7 @@ mod sent_lanes;
 mod sessions;
 mod slowness;
 mod table;
+mod ties;
 pub(super) mod timing;
 mod view;
 pub(super) mod votes;

@@ -64,6 +64,8 @@ pub(crate) struct Told {
     pub sum_keeper: Option<Option<Peer>>,
     pub witness: Option<Peer>,
     pub spares_to_ping: Vec<Peer>,
+    /// Whether its process was told to start over.
+    pub start_over: bool,
 }
 
 /// What a host has reported under one version of its group.
@@ -110,6 +112,11 @@ impl Session {
         let mut session = Self::default();
         session.start_clocks(heard_at);
         session
+    }
+
+    /// Whether the process ends on purpose. One that was told to may have lost power before it heard.
+    pub(crate) fn is_restarting(&self) -> bool {
+        self.report.restarting || self.told.start_over && self.closed
     }
 
     fn start_clocks(&mut self, at: Now) {

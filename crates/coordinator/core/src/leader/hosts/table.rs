@@ -157,6 +157,9 @@ impl HostTable {
         self.built.forget(host);
         if let Some(former) = self.sessions.get_mut(host.index()) {
             session.quarantine = former.quarantine;
+            if former.is_restarting() {
+                self.timing.restarts.push(now.saturating_sub(former.heard_at));
+            }
             *former = session;
         } else {
             self.sessions.push(session);

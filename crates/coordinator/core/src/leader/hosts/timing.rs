@@ -91,6 +91,8 @@ pub(crate) struct TimingStats {
     pub slowest: MovingMedian,
     /// How much longer the slowest group takes than the median group.
     pub spread: MovingMedian,
+    /// The time from the end of a process that starts over until its successor joins.
+    pub restarts: MovingMedian,
     /// A host that sends no heartbeat for this long counts as silent.
     pub heartbeat_timeout: Duration,
     /// The shorter heartbeat timeout for a participant once its gradient is due.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use spareline_protocol::{
     Activity, Blocker, Check, GroupId, GroupSet, Holding, HostId, HostPhase, NeedsGroup, Now,
-    Passes, Report, Step, Timeouts, TroubleKind,
+    Passes, Report, Step, Ties, Timeouts, TroubleKind,
 };
 
 use super::{
@@ -123,7 +123,11 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn needs_group(&self, host: HostId) -> NeedsGroup {
-        self.session(host).report.built.map(|built| built.needs_group).unwrap_or_default()
+        match self.session(host).report.built {
+            Some(built) => built.needs_group,
+            None if self.ties(host) == Ties::Loose => NeedsGroup::ToCompute,
+            None => NeedsGroup::ToBuild,
+        }
     }
 
     /// Whether the host could get ready for the slot without its group. The slot's holder may not

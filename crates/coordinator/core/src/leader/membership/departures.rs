@@ -91,7 +91,7 @@ impl Leavers {
 }
 
 /// Whether the host has just stopped working, and may still be writing its stripe of this step's sum.
-fn may_be_writing(view: View, host: HostId, step: Step) -> bool {
+pub(super) fn may_be_writing(view: View, host: HostId, step: Step) -> bool {
     let run_state = view.run_state;
     let trailing = run_state.stored_sums().trailing();
     let record = trailing.and_then(|it| run_state.recent_record(step, it.generation));

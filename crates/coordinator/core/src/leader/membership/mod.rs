@@ -11,6 +11,7 @@ mod leavers;
 mod pacing;
 mod reliability;
 mod rendezvous;
+mod restarts;
 mod scheduling;
 mod transfers;
 
@@ -174,6 +175,7 @@ impl Roster {
         self.reliability.observe(cx.view());
         self.pacing.observe(cx.view());
         cx.hosts.timing.paced = self.pacing.waited();
+        restarts::restart_broken_groups(cx);
         rendezvous::recall_to_transfers(cx, &mut self.transfers, &self.pacing);
         rendezvous::start_resyncs(cx, &self.transfers);
         start_rendezvous(cx);

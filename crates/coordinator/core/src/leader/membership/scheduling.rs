@@ -436,6 +436,7 @@ impl Scheduler<'_> {
                 && !view.is_quarantined(host)
                 && (!view.is_leaving(host) || self.is_kept_at_work(host) && !is_too_soon(host))
                 && !view.session(host).report.deaf
+                && !view.ties(host).are_made()
                 && !is_busy(view, host)
         });
         let rank_of = self.reliability.ranking(view);
@@ -489,10 +490,11 @@ impl Scheduler<'_> {
             Presence::Closed | Presence::Silent if self.expects_returns => Health::Suspect,
             // A spare would have to start over too, and the hosts would displace each other without
             // end. An unfit host would only bring its fault back.
-            Presence::Closed
-                if session.report.restarting
+            Presence::Closed | Presence::Silent
+                if session.is_restarting()
                     && !record.is_unfit()
-                    && view.silent_for(host) < Timeouts::RESTART_WAIT_MAX =>
+                    && view.silent_for(host)
+                        < view.time_to_restart().max(Timeouts::RESTART_WAIT_MAX) =>
             {
                 Health::Suspect
             }

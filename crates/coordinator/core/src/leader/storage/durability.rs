@@ -49,7 +49,7 @@ impl Durability {
         let run_state = view.run_state;
         let mut saved = run_state.catalog().restorable().map(|it| it.step);
         let saved = saved.rfind(|it| !self.fragile_checkpoints.contains(it)).unwrap_or_default();
-        let copies = copies_after(view, holders, saved);
+        let copies = copies_after(view, holders, holders.at_hand(view), saved);
         run_state.reach_of_replay(saved, |step| copies.get(&step) == Some(&Copies::Apart))
     }
 
@@ -78,7 +78,7 @@ impl Durability {
             self.lost = None;
             return None;
         }
-        let copies = copies_after(view, holders, run_state.replay_start());
+        let copies = copies_after(view, holders, holders.expected(view), run_state.replay_start());
         let last = |wanted| copies.iter().rfind(|it| *it.1 == wanted).map(|it| *it.0);
         let last_fragile =
             |until| copies.range(..=until).rfind(|it| *it.1 != Copies::Apart).map(|it| *it.0);
@@ -104,8 +104,13 @@ impl Durability {
     }
 }
 
-/// For each listed sum after the step `saved`, what live hosts have of it.
-fn copies_after(view: View, holders: &SumHolders, saved: Step) -> BTreeMap<Step, Copies> {
+/// For each listed sum after the step `saved`, what these files have of it.
+fn copies_after(
+    view: View,
+    holders: &SumHolders,
+    files: Vec<(HostId, &SumSpan)>,
+    saved: Step,
+) -> BTreeMap<Step, Copies> {
     let run_state = view.run_state;
     let site = |host| {
         let logged = run_state.site(host);
@@ -123,7 +128,7 @@ fn copies_after(view: View, holders: &SumHolders, saved: Step) -> BTreeMap<Step,
         }
     };
 
-    let (at_hand, mut flaws) = (by_stripe(holders.at_hand(view)), BTreeSet::new());
+    let (at_hand, mut flaws) = (by_stripe(files), BTreeSet::new());
     let sums = Vec::from_iter(run_state.stored_sums().after(saved));
     // Consecutive steps of one generation have the same stripes, and are checked together.
     for steps in sums.chunk_by(|a, b| a.0.next() == b.0 && a.1.generation == b.1.generation) {
@@ -177,7 +182,7 @@ mod tests {
             (SumReport::Failing(None), Copies::TooClose),
         ] {
             holders.on_report(view, host, &report);
-            assert_eq!(copies_after(view, &holders, Step(0))[&step], copies);
+            assert_eq!(copies_after(view, &holders, holders.at_hand(view), Step(0))[&step], copies);
         }
     }
 }

@@ -42,7 +42,7 @@ impl Hosts for HostLookup<'_> {
             state_rank: view.holding(host).map(|held| held.rank),
             alive: self.is_alive(host),
             leaving: view.is_leaving(host),
-            absent_for: view.silent_for(host),
+            absent_for: view.missing_for(host),
             current: is_working || slot.is_some() && view.is_current(host),
             signalled_at: view
                 .session(host)

@@ -124,8 +124,17 @@ impl SumHolders {
     /// The files of the live hosts that the run has not dismissed. What an earlier process
     /// of a host has listed does not count, because the host may have come back with another disk.
     pub(super) fn at_hand(&self, view: View) -> Vec<(HostId, &SumSpan)> {
+        self.of_hosts(view, |host| view.is_alive(host))
+    }
+
+    /// The same, with the files of the hosts that are starting over.
+    pub(super) fn expected(&self, view: View) -> Vec<(HostId, &SumSpan)> {
+        self.of_hosts(view, |host| view.is_alive(host) || view.is_between_processes(host))
+    }
+
+    fn of_hosts(&self, view: View, is_there: impl Fn(HostId) -> bool) -> Vec<(HostId, &SumSpan)> {
         let counts =
-            |host| view.is_alive(host) && !view.is_dismissed(host) && self.has_reported(view, host);
+            |host| is_there(host) && !view.is_dismissed(host) && self.has_reported(view, host);
         let disks = self.disks.iter().filter(|&(host, _)| counts(host));
         disks.flat_map(|(host, (_, spans))| spans.iter().map(move |it| (host, it))).collect()
     }

@@ -57,6 +57,7 @@ pub(crate) fn detect(view: View, stragglers: &Stragglers) -> Vec<Suspicion> {
     links::check(view, &mut suspicions);
     suspicions.extend(stragglers.suspicions(view));
     suspicions.extend(failing_passes::suspicions(view));
+    suspicions.retain(|it| !view.do_ties_explain(it.fault));
     suspicions
 }
 

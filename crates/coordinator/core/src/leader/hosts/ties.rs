@@ -1,0 +1,134 @@
+//! What follows for a group whose processes are [tied](Ties) to each other.
+//!
+//! Nothing can take a rank out of one of PyTorch's own collectives. So a rank that waits in one for a
+//! lost mate looks as if it hung. It gets no strike for that, and starts again in its slot.
+
+use std::time::Duration;
+
+use spareline_protocol::{Activity, Blocker, GroupId, HostId, HostPhase, Ties, Timeouts};
+
+use super::{View, sessions::Presence};
+use crate::run_state::{Cause, Evidence, Fault};
+
+/// A restart may take this many times as long as the median of the recent ones.
+const RESTART_FACTOR: u32 = 3;
+
+impl View<'_> {
+    pub(crate) fn ties(&self, host: HostId) -> Ties {
+        self.session(host).report.ties
+    }
+
+    /// How long the disk of a host that starts over counts as absent, and not as lost.
+    pub(crate) fn time_to_restart(&self) -> Duration {
+        match self.timing().restarts.get() {
+            Duration::ZERO => Timeouts::RESTART_WAIT_MAX,
+            usual => usual * RESTART_FACTOR + self.timeouts().stall,
+        }
+    }
+
+    /// Whether the host's process has ended on purpose, and its successor is still expected.
+    pub(crate) fn is_between_processes(&self, host: HostId) -> bool {
+        self.session(host).is_restarting()
+            && !self.is_alive(host)
+            && self.silent_for(host) < self.time_to_restart()
+    }
+
+    /// For how long the host has been away, beyond the time of a restart that it has announced.
+    pub(crate) fn missing_for(&self, host: HostId) -> Duration {
+        let excused = self.time_to_restart() * self.session(host).is_restarting().into();
+        self.silent_for(host).saturating_sub(excused)
+    }
+
+    /// Why the tied processes of this absent group must start again, if they must.
+    pub(crate) fn why_broken(&self, group: GroupId) -> Option<&'static str> {
+        let speakers = || self.speakers(group);
+        let has_died = |host| {
+            self.presence(host) == Presence::Closed && self.silent_for(host) > Timeouts::RECONNECT
+        };
+        let is_gone = |host| has_died(host) || self.session(host).report.restarting;
+        let has_intact = speakers().any(|it| self.ties(it) == Ties::Intact && self.is_alive(it));
+        if speakers().any(|it| self.ties(it) == Ties::Broken)
+            || has_intact && speakers().any(is_gone)
+        {
+            Some("its group has lost a rank")
+        } else if has_intact && self.is_stuck_without_culprit(group) {
+            Some("its group is stuck in a collective")
+        } else {
+            None
+        }
+    }
+
+    /// The ranks that the others wait for have had their time to be found, and none has been.
+    fn is_stuck_without_culprit(&self, group: GroupId) -> bool {
+        let timeouts = self.timeouts();
+        let limit = (timeouts.stall + self.timing().step.get() * 2) * 2;
+        let is_stuck = |host| match self.session(host).report.activity {
+            Activity { phase: HostPhase::Init, elapsed, .. } => elapsed > timeouts.init_max,
+            _ if !self.waits_for_its_group(host) => false,
+            Activity { phase: HostPhase::UserCode, elapsed, .. } => elapsed > timeouts.user_code,
+            Activity { cancelled_for, .. } => cancelled_for > Some(limit),
+        };
+        // A rank that has just woken may be about to free the others.
+        let has_been_there = |host| {
+            let session = self.session(host);
+            self.is_alive(host) && self.now > session.since.max(session.returned_at) + limit
+        };
+        self.speakers(group).any(is_stuck)
+            && self.speakers(group).all(|it| has_been_there(it) && !self.holds_up_its_group(it))
+    }
+
+    fn waits_for_its_group(&self, host: HostId) -> bool {
+        self.session(host).report.activity.waits_for == Some(Blocker::Collective)
+    }
+
+    /// Whether the host was found to be late, and has yet to get on to its group's next meeting.
+    fn holds_up_its_group(&self, host: HostId) -> bool {
+        use HostPhase::{Idle, Rendezvous, Resync, Transfer};
+        let phase = self.session(host).report.activity.phase;
+        matches!(self.run_state.assignments().host(host).blamed, Some(Cause::Late | Cause::Hung))
+            && !matches!(phase, Idle | Rendezvous | Resync | Transfer)
+    }
+
+    /// Whether the host may be stuck only because of another rank of its absent group.
+    pub(crate) fn may_wait_for_a_mate(&self, host: HostId) -> bool {
+        self.is_tied_standby(host)
+            && (self.waits_for_its_group(host) || self.is_left_by_its_group(host))
+    }
+
+    fn is_tied_standby(&self, host: HostId) -> bool {
+        self.ties(host) != Ties::Loose && !self.participates(host) && !self.holds_up_its_group(host)
+    }
+
+    fn is_left_by_its_group(&self, host: HostId) -> bool {
+        self.group(host).is_some_and(|group| {
+            self.why_broken(group).is_some()
+                || self.run_state.assignments().members(group).contains(&None)
+                || self.speakers(group).any(|it| !self.is_alive(it) || self.holds_up_its_group(it))
+        })
+    }
+
+    /// Whether the host's ties explain what would otherwise be its fault.
+    pub(crate) fn do_ties_explain(&self, Fault { host, cause, evidence }: Fault) -> bool {
+        let may_be_a_wait = matches!(cause, Cause::Hung | Cause::Stuck | Cause::TrainerFailed);
+        if !(may_be_a_wait && self.is_tied_standby(host)) {
+            return false;
+        }
+        let mut group = self.group(host).into_iter().flat_map(|it| self.speakers(it));
+        let is_in_an_old_pass = |it| {
+            let Activity { phase, cancelled_for, .. } = self.session(it).report.activity;
+            phase == HostPhase::Compute && cancelled_for.is_some()
+        };
+        self.is_left_by_its_group(host)
+            || match evidence {
+                // A GPU's waits do not show during the set-up.
+                Evidence::Overdue { phase: HostPhase::Init, .. } => {
+                    self.waits_for_its_group(host) || !group.any(|it| self.waits_for_its_group(it))
+                }
+                Evidence::NotAborted { .. }
+                | Evidence::Overdue { phase: HostPhase::UserCode, .. } => {
+                    self.waits_for_its_group(host)
+                }
+                _ => self.waits_for_its_group(host) && group.any(is_in_an_old_pass),
+            }
+    }
+}

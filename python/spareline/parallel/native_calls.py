@@ -1,0 +1,209 @@
+"""What Spareline sees of the collectives on PyTorch's own process groups.
+
+Two hooks on each group do for a native collective what `Router.call` does for a proxy's, in a few
+microseconds. They show it to the checks, let the lane launch the buckets that are due before it,
+and tell the failure detector whether this rank waits. They never abort or delay a collective.
+"""
+
+import atexit
+from collections.abc import Callable
+from contextlib import suppress
+from functools import cache
+from hashlib import blake2b
+from typing import Any
+
+import torch
+import torch.distributed as dist
+
+from spareline import torch_compat
+from spareline._native import Host
+from spareline.background import exiting, in_background
+from spareline.parallel.backends import Backends
+from spareline.parallel.process_group import (
+    METHODS,
+    Call,
+    Flow,
+    GuardedWork,
+    Subgroup,
+    native_subgroups,
+    tensors_in,
+)
+from spareline.parallel.router import Router
+
+_HOOK_ID = 0x5BA7E11E
+_POLL_S = 0.01
+_FLOWS = {name.strip("_").upper(): flow for name, flow in METHODS.items()}
+
+
+class NativeCalls:
+    """Watches every process group that torch.distributed creates from now on."""
+
+    def __init__(self, host: Host, router: Router, check_call: Callable[[str], None]) -> None:
+        """`check_call` gets the name of each call among several ranks, and may refuse it."""
+        self._host, self._router, self._check_call = host, router, check_call
+        #: The ranks' balances add up to zero if each call of one has been matched by the others.
+        self.balance = 0
+        #: To ask a GPU about a collective would break a CUDA graph that the set-up captures.
+        self.may_ask_gpu = False
+        #: By process group, its latest call until that has ended well, and whether it is on NCCL.
+        self._latest: dict[str, tuple[dist.Work, bool]] = {}
+        self._is_launching = self._is_in_batch = False
+        torch_compat.after_new_groups(self._watch)
+        torch_compat.wrap_group_methods(torch_compat.START_BATCH, self._starting_batch)
+        torch_compat.wrap_group_methods(torch_compat.END_BATCH, self._ending_batch)
+        torch_compat.wrap_group_methods("allreduce allreduce_coalesced reduce", self._reducing)
+        in_background("native waits", self._report_waits)
+        atexit.register(self._unhook)
+
+    def may_have_failed(self) -> bool:
+        """Whether the latest call has raised. A `for` loop hides that from its iterator."""
+        works = (work for work, on_nccl in list(self._latest.values()) if not on_nccl)
+        return self._is_launching or any(map(torch_compat.has_failed, works))
+
+    def _watch(self, group: dist.ProcessGroup, backend: str, ranks: tuple[int, ...]) -> None:
+        subgroup = Subgroup(group.group_name, ranks, group.rank(), Backends.named(backend))
+        native_subgroups[group] = subgroup
+        router, backends, is_alone = self._router, subgroup.backends, len(ranks) == 1
+        uses_nccl, uses_gloo, weights = backends.uses_nccl, backends.uses_gloo, _Weights(subgroup)
+        on_nccl = is_followed = False
+
+        def before(call: Any) -> None:
+            nonlocal on_nccl, is_followed
+            name, flow = _kind_of(call.name)
+            is_followed = False
+            if flow is None:
+                return
+            if router.observer is not None:
+                router.observer(_as_call(subgroup, name, flow, call))
+            if is_alone:
+                return
+            self._check_call(name)
+            router.calls += 1
+            self.balance += weights.of(flow, call.root)
+            on_nccl = uses_nccl and (not uses_gloo or _is_on_gpu(call))
+            # A graph's replays pass no hook, so nothing of the lane's may become a part of one.
+            if on_nccl and torch.cuda.is_current_stream_capturing():
+                return
+            if on_nccl and not self._is_in_batch:
+                router.before_launch()
+            self._host.count_collective()
+            is_followed = self._is_launching = True
+
+        def after(call: Any) -> None:
+            self._is_launching = False
+            if is_followed and not self._is_in_batch and (work := call.work) is not None:
+                self._latest[subgroup.name] = work, on_nccl
+
+        group.register_pre_hook(_HOOK_ID, before)
+        group.register_post_hook(_HOOK_ID, after)
+
+    def _starting_batch(self, _: str, start: Callable[..., Any]) -> Callable[..., Any]:
+        """A batch is one launch, and no bucket can leave while it is open."""
+
+        def start_batch(group: dist.ProcessGroup, device: torch.device) -> None:
+            if _launches_on_nccl(native_subgroups.get(group), device):
+                self._router.before_launch()
+                self._is_in_batch = True
+            start(group, device)
+
+        return start_batch
+
+    def _ending_batch(self, _: str, end: Callable[..., Any]) -> Callable[..., Any]:
+        def end_batch(group: dist.ProcessGroup, device: torch.device) -> Any:
+            is_followed = group in native_subgroups and self._is_in_batch
+            self._is_in_batch &= not is_followed
+            if (work := end(group, device)) is not None and is_followed:
+                self._latest[group.group_name] = work, True
+            return work
+
+        return end_batch
+
+    def _reducing(self, method: str, reduce: Callable[..., Any]) -> Callable[..., Any]:
+        """A sum of gradients is no edit of them. No hook shows whether a reduction is a sum."""
+
+        def reducing(group: dist.ProcessGroup, *args: Any, **kwargs: Any) -> Any:
+            subgroup = native_subgroups.get(group)
+            if subgroup is None or not self._router.are_gradients(list(tensors_in(args[:1]))):
+                return reduce(group, *args, **kwargs)
+            call = Call(subgroup, method, Flow.REDUCE, args, kwargs)
+            if not call.sums_in_place:
+                return reduce(group, *args, **kwargs)
+            on_done = self._router.before_sum(call.outputs())
+            # NCCL gives no work for a collective that it queued on the current stream.
+            if (work := reduce(group, *args, **kwargs)) is None:
+                on_done()
+                return None
+            return GuardedWork(work, lambda timeout: (work.wait(timeout), on_done())[0])
+
+        return reducing
+
+    def _report_waits(self) -> None:
+        """A rank waits for as long as a collective that it has launched has not ended."""
+        if self._router.gpu is not None:
+            torch.cuda.set_device(self._router.gpu)
+        was_waiting = False
+        while not exiting.wait(_POLL_S):
+            is_waiting = False
+            # After a device error every query raises. The training loop meets that error too.
+            with suppress(RuntimeError):
+                is_waiting = any([self._is_pending(name) for name in list(self._latest)])
+            if is_waiting != was_waiting:
+                was_waiting = is_waiting
+                (self._host.begin_wait if is_waiting else self._host.end_wait)()
+
+    def _is_pending(self, name: str) -> bool:
+        work, on_nccl = latest = self._latest[name]
+        if on_nccl and not self.may_ask_gpu:
+            return False
+        if not work.is_completed():
+            return True
+        # A work keeps its tensors alive.
+        if (on_nccl or not torch_compat.has_failed(work)) and self._latest[name] is latest:
+            del self._latest[name]
+        return False
+
+    def _unhook(self) -> None:
+        """PyTorch would free the hooks when the interpreter has gone."""
+        for group in list(native_subgroups):
+            group.unregister_pre_hook(_HOOK_ID)
+            group.unregister_post_hook(_HOOK_ID)
+
+
+class _Weights:
+    """What a call adds to this rank's balance. The other ranks' parts in it take that off again."""
+
+    def __init__(self, subgroup: Subgroup) -> None:
+        def of_rank(rank: int) -> int:
+            return int.from_bytes(blake2b(f"{subgroup.name}/{rank}".encode()).digest()[:8])
+
+        self._rank, self._of_ranks = subgroup.rank, [*map(of_rank, range(len(subgroup.ranks)))]
+        self._of_collective = self._of_ranks[self._rank] - sum(self._of_ranks) * (self._rank == 0)
+
+    def of(self, flow: Flow, peer: int) -> int:
+        if flow is Flow.SEND:
+            return self._of_ranks[peer]
+        return -self._of_ranks[self._rank] if flow is Flow.RECEIVE else self._of_collective
+
+
+@cache
+def _kind_of(operation: Any) -> tuple[str, Flow | None]:
+    """What only makes or changes a group has no flow."""
+    return operation.name.lower(), _FLOWS.get(operation.name)
+
+
+def _as_call(subgroup: Subgroup, name: str, flow: Flow, call: Any) -> Call:
+    inputs, outputs = call.input_tensors, call.output_tensors
+    args = (outputs, inputs) if flow is Flow.FILL else (inputs or outputs, call.root)
+    return Call(subgroup, name, flow, args, {})
+
+
+def _is_on_gpu(call: Any) -> bool:
+    if tensors := call.input_tensors or call.output_tensors:
+        return bool(tensors[0].is_cuda)
+    return call.device is not None and call.device.type == "cuda"
+
+
+def _launches_on_nccl(subgroup: Subgroup | None, device: torch.device) -> bool:
+    if subgroup is None or len(subgroup.ranks) == 1 or not subgroup.backends.uses_nccl:
+        return False
+    return device.type == "cuda" and not torch.cuda.is_current_stream_capturing()

@@ -1,0 +1,148 @@
+"""With PyTorch's own process groups, a broken group's processes all start again."""
+
+import os
+import re
+import time
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
+from importlib.util import find_spec
+from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+import pytest
+
+import native_script
+import shared_context_script
+from cluster import PATIENCE_S, Cluster, Machines
+from spareline import torch_compat
+from test_faults import assert_identical
+from test_gpu_faults import OPTIONS, logged
+from test_mesh import HERE, follow_log
+
+pytestmark = pytest.mark.skipif(torch_compat.RELEASE < (2, 16), reason="this needs PyTorch 2.16")
+ON_FAKE_GPU = pytest.mark.skipif(not find_spec("fakegpu"), reason="this needs testing/fakegpu/run")
+DEVICES = pytest.mark.parametrize("device", ["cpu", pytest.param("cuda", marks=ON_FAKE_GPU)])
+
+
+@pytest.fixture(autouse=True)
+def native(monkeypatch, tmp_path):
+    monkeypatch.setenv("SPARELINE_PROCESS_GROUPS", "native")
+    monkeypatch.setenv("FAKEGPU_FAULTS", str(tmp_path))
+    monkeypatch.setenv("FAKEGPU_QUEUES", "1")
+    monkeypatch.setenv("FAKEGPU_JITTER_US", "100")
+    monkeypatch.setenv("FAKEGPU_RETRY_MS", "30000")
+
+
+def hosts_of(pids: set[int]) -> dict[str, int]:
+    hosts = {}
+    for pid in pids:
+        with suppress(OSError, TypeError):  # It has just ended.
+            variables = Path(f"/proc/{pid}/environ").read_text()
+            hosts[re.search("SPARELINE_NAME=(a-[0-9]+)", variables)[1]] = pid
+    return hosts
+
+
+def slots(cluster: Cluster) -> dict[tuple[int, int], tuple[str, int]]:
+    """The host in each slot, and its process."""
+    hosts = [
+        it for it in cluster.until("there was a status", cluster.status)["hosts"] if it["slot"]
+    ]
+    pids = hosts_of(cluster.processes("a")) if isinstance(cluster, Machines) else cluster.pids()
+    return {
+        (it["slot"]["group"], it["slot"]["rank"]): (it["name"], pids.get(it["name"], 0))
+        for it in hosts
+    }
+
+
+@contextmanager
+def restarting(cluster: Cluster, group: int, rank: int) -> Iterator[tuple[str, int]]:
+    """Yields the culprit, which alone may get a strike or lose its slot."""
+    before, known = slots(cluster), len(logged(cluster, "fenced"))
+    yield (culprit := before[group, rank])
+    cluster.train(groups=1, steps=1)
+    cluster.until("it was replaced", lambda: slots(cluster).get((group, rank)) != culprit)
+    cluster.train(groups=2)
+    for slot, (name, pid) in slots(cluster).items():
+        assert name == before[slot][0] or slot == (group, rank)
+        assert (pid == before[slot][1]) == (slot[0] != group)
+    assert {it["host"] for it in logged(cluster, "fenced")[known:]} <= {culprit[0]}
+    assert not cluster.events("restore")
+
+
+def start(cluster: Cluster, layout: str, device: str, ranks: int = 2) -> None:
+    options = f"--groups 2 --hosts-per-group {ranks} --spares 2 --coordinators 1 {OPTIONS}"
+    script = [HERE / "mesh_script.py", cluster.out, f"--layout={layout}", "--steps=1000000"]
+    cluster.launch(options, *script, f"--device={device}")
+    cluster.train(groups=2)
+
+
+def finish(cluster: Cluster, layout: str, device: str, ranks: int = 2) -> None:
+    cluster.stop()
+    cluster.command("audit", cluster.dir)
+    logs = "".join(log.read_text() for log in cluster.dir.glob("logs/h*.log"))
+    assert "CONTRACT" not in logs and "Traceback" not in logs
+    assert "slower than they could be" not in cluster.output(), "buckets leave during the pass"
+    assert_identical(cluster.export(), follow_log(cluster, layout, "adamw", 2, ranks, device))
+
+
+@DEVICES
+def test_fsdp_gives_plain_pytorchs_weights_through_kills(cluster: Cluster, device: str):
+    start(cluster, "fsdp", device)
+    for group, rank in (1, 0), (0, 1):
+        with restarting(cluster, group, rank) as (_, pid):
+            os.kill(pid, SIGKILL)
+    # Neither group can be built for the other's half of the state.
+    for slot in (0, 0), (1, 1):
+        os.kill(slots(cluster)[slot][1], SIGKILL)
+    cluster.until("it had restored", lambda: cluster.events("restore"))
+    cluster.train(groups=2)
+    finish(cluster, "fsdp", device)
+
+
+@DEVICES
+def test_the_rank_that_freezes_or_hangs_is_the_one_to_be_replaced(cluster: Cluster, device: str):
+    start(cluster, "fsdp", device)
+    with restarting(cluster, 0, 0) as (_, zombie):
+        os.kill(zombie, SIGSTOP)
+    os.kill(zombie, SIGCONT)
+    with restarting(cluster, 1, 1) as (name, _):
+        (cluster.out / f"{name}.hang").touch()
+    finish(cluster, "fsdp", device)
+
+
+@pytest.mark.e2e
+def test_a_for_loop_under_launchers_outlasts_a_pause_and_a_kill(tmp_path):
+    with closing(Machines(tmp_path)) as machines:
+        machines.begin("groups=2", "hosts_per_group=2", "min_groups=2")
+        machines.add("a", 5, native_script.__file__)
+        machines.train(groups=2)
+        before = slots(machines)
+        paused = [before[group, 0][1] for group in range(2)]
+        for pid in paused:
+            os.kill(pid, SIGSTOP)
+        time.sleep(3 * native_script.TIMEOUT.total_seconds())
+        for pid in paused:
+            os.kill(pid, SIGCONT)
+        machines.train(groups=2)
+        assert slots(machines) == before
+
+        os.kill(before[1, 1][1], SIGKILL)
+        machines.until("its mate had ended", lambda: slots(machines)[1, 0] != before[1, 0])
+        machines.train(groups=2)
+        after = slots(machines)
+        assert after[1, 0][0] == before[1, 0][0] and after[0, 0] == before[0, 0]
+        assert "Traceback" not in machines.output() and not machines.events("restore")
+
+
+@pytest.mark.parametrize(
+    ("script", "words"),
+    [
+        ([shared_context_script.__file__], "exchange activations, as for context parallelism"),
+        ([HERE / "layouts_script.py", "all-to-all"], "Run(data_parallel="),
+        ([HERE / "layouts_script.py", "identical stages"], "they are stages of a pipeline"),
+    ],
+)
+def test_the_checks_see_native_collectives(cluster: Cluster, script: list, words: str):
+    cluster.launch("--groups 1 --hosts-per-group 2 --spares 0 --coordinators 1", *script)
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert words in cluster.output()

@@ -1,0 +1,163 @@
+//! With PyTorch's own process groups, all processes of a broken group start again.
+
+use std::time::Duration;
+
+use crate::staging::{FOR_GOOD, at_step, holder};
+use spareline_coordinator_core::run_state::{Cause, Change};
+use spareline_protocol::{Command, NeedsGroup, Step};
+use spareline_sim::{Disk, Fault, Node, Shape, World};
+
+const LIMIT: Duration = Duration::from_secs(90);
+
+fn native(groups: u32, ranks: u32) -> Shape {
+    let mut shape = Shape::plain(groups, ranks);
+    (shape.has_collectives, shape.has_native_groups, shape.own_exchange) = (true, true, true);
+    (shape.needs_group, shape.spec.min_groups) = (Some(NeedsGroup::ToBuild), 1);
+    shape
+}
+
+/// A run that is in the middle of a pass.
+fn training(shape: Shape, seed: u64) -> World {
+    let mut world = at_step(shape, seed, 8);
+    assert_eq!(world.run_for(Duration::from_millis(300)), Ok(()));
+    world
+}
+
+fn kill(world: &mut World, slot: &str, loses_power: bool, lasting: Duration) -> Node {
+    let node = holder(world, slot);
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power }, lasting);
+    node
+}
+
+fn participants(world: &World) -> usize {
+    world.run_state().map_or(0, |it| it.participants().len())
+}
+
+/// What has happened since the run was staged.
+#[derive(Debug, Default, PartialEq)]
+struct Costs {
+    strikes: Vec<(String, Cause)>,
+    lost_slots: usize,
+    restarts: usize,
+    restores: usize,
+}
+
+/// Waits until a group has been out, and all groups have trained again.
+#[track_caller]
+fn recover(world: &mut World) -> Costs {
+    let groups = world.run_state().unwrap().spec().groups as usize;
+    let mut verdicts = vec![world.run_until(LIMIT, |it| (0..groups).contains(&participants(it)))];
+    verdicts.push(world.run_until(LIMIT, |it| participants(it) == groups));
+    let goal = Step(world.committed().0 + 3);
+    verdicts.push(world.run_until(LIMIT, |it| it.committed() >= goal));
+    let trace = Vec::from_iter(world.take_trace().iter().map(ToString::to_string));
+    assert!(verdicts.iter().all(|it| *it == Ok(true)), "{verdicts:?} {trace:#?}");
+    let restarts = trace.iter().filter(|it| it.contains("starts over")).count();
+    let mut costs = Costs { restarts, ..Costs::default() };
+    for change in world.take_changes() {
+        match change {
+            Change::Fault { fault, slot, .. } => {
+                costs.strikes.push((slot.map(|it| it.to_string()).unwrap_or_default(), fault.cause))
+            }
+            Change::Assigned { slot: None, .. } => costs.lost_slots += 1,
+            Change::Restore { .. } => costs.restores += 1,
+            _ => {}
+        }
+    }
+    costs
+}
+
+fn strikes(slot: &str, causes: &[Cause]) -> Vec<(String, Cause)> {
+    causes.iter().map(|&it| (slot.into(), it)).collect()
+}
+
+#[test]
+fn the_mates_of_a_dead_rank_start_again_in_their_slots() {
+    for (seed, (slot, cause)) in (0..).zip([("g1r0", Cause::Closed), ("g2r3", Cause::Silent)]) {
+        let mut world = training(Shape { spares_per_domain: 3, ..native(3, 4) }, seed);
+        let before = world.committed();
+        kill(&mut world, slot, cause == Cause::Silent, FOR_GOOD);
+        let strikes = strikes(slot, &[cause]);
+        assert_eq!(recover(&mut world), Costs { strikes, lost_slots: 1, restarts: 3, restores: 0 });
+        assert!(world.committed().0 >= before.0 + 8, "the other groups have gone on");
+    }
+}
+
+#[test]
+fn without_a_spare_the_mates_start_again_while_the_dead_rank_does() {
+    let mut world = training(Shape { spares_per_domain: 0, ..native(2, 3) }, 0);
+    kill(&mut world, "g1r1", false, Duration::from_secs(30));
+    assert_eq!(world.run_for(Duration::from_secs(4)), Ok(()));
+    let trace = world.take_trace();
+    assert_eq!(trace.iter().filter(|it| it.to_string().contains("starts over")).count(), 2);
+    let strikes = strikes("g1r1", &[Cause::Closed]);
+    assert_eq!(recover(&mut world), Costs { strikes, ..Costs::default() });
+}
+
+/// Its mates wait for it in their pass, which they have long been told to give up.
+#[test]
+fn a_frozen_rank_that_no_spare_can_replace_costs_no_process() {
+    for groups in [1, 2] {
+        let mut world = training(Shape { spares_per_domain: 0, ..native(groups, 3) }, 0);
+        let frozen_for = Duration::from_secs(if groups == 1 { 10 } else { 400 });
+        world.inflict(Fault::Pause(holder(&world, "g0r1")), frozen_for);
+        assert_eq!(world.run_for(frozen_for), Ok(()));
+        let costs = recover(&mut world);
+        assert!(costs.strikes.iter().all(|it| it.0 == "g0r1"), "{costs:?}");
+        assert_eq!(Costs { strikes: Vec::new(), ..costs }, Costs::default());
+    }
+}
+
+#[test]
+fn the_rank_that_hangs_is_replaced_and_becomes_a_spare_with_a_new_process() {
+    for slot in ["g1r0", "g1r2"] {
+        let mut world = training(native(3, 3), 0);
+        world.inflict(Fault::Hang { node: holder(&world, slot), is_deaf: true }, FOR_GOOD);
+        let strikes = strikes(slot, &[Cause::Late]);
+        assert_eq!(recover(&mut world), Costs { strikes, lost_slots: 1, restarts: 3, restores: 0 });
+    }
+}
+
+#[test]
+fn a_group_whose_ranks_all_wait_starts_again_and_nobody_loses_a_slot() {
+    let mut world = training(native(3, 3), 0);
+    let [node, other] = ["g1r0", "g1r2"].map(|it| holder(&world, it));
+    world.inflict(Fault::DeadPath { node, to: vec![other] }, Duration::from_secs(22));
+    let costs = recover(&mut world);
+    assert!(matches!(costs.strikes[..], [(_, Cause::Stuck)]), "{costs:?}");
+    assert_eq!(Costs { strikes: Vec::new(), ..costs }, Costs { restarts: 3, ..Costs::default() });
+}
+
+/// The third group is starting over when the other two lose different ranks.
+#[test]
+fn the_holders_of_the_last_copies_stay_until_they_have_handed_them_on() {
+    let mut world = training(Shape { spares_per_domain: 2, ..native(3, 2) }, 0);
+    kill(&mut world, "g2r0", false, FOR_GOOD);
+    assert_eq!(world.run_for(Duration::from_secs(2)), Ok(()));
+    kill(&mut world, "g0r0", false, FOR_GOOD);
+    kill(&mut world, "g1r1", false, FOR_GOOD);
+    let costs = recover(&mut world);
+    assert_eq!((costs.strikes.len(), costs.restarts, costs.restores), (3, 3, 0), "{costs:?}");
+}
+
+#[test]
+fn with_no_group_to_hand_the_state_to_the_run_restores_and_replays() {
+    for (groups, slots) in [(1, &["g0r1"][..]), (2, &["g0r0", "g1r1"]), (2, &["g0r1", "g1r1"])] {
+        let mut world = training(native(groups, 2), 0);
+        for slot in slots {
+            kill(&mut world, slot, false, Duration::from_secs(3));
+        }
+        let costs = recover(&mut world);
+        assert_eq!((costs.restarts, costs.restores), (slots.len(), 1), "{costs:?}");
+        assert!(costs.strikes.iter().all(|it| slots.contains(&it.0.as_str())), "{costs:?}");
+    }
+}
+
+#[test]
+fn a_drain_restarts_the_mates_and_strikes_nobody() {
+    let mut world = training(native(3, 3), 0);
+    let host = world.name(holder(&world, "g1r1")).into();
+    world.command(Command::Drain { host });
+    let costs = recover(&mut world);
+    assert_eq!(Costs { lost_slots: 0, ..costs }, Costs { restarts: 2, ..Costs::default() });
+}
