@@ -13,6 +13,7 @@ from safetensors.torch import save_file
 from cluster import SPARELINE, Cluster
 from cluster.power import Disk
 from test_preemption import stored_step
+from test_stored_sums import digests
 
 OPTIONS = "--groups 2 --spares 0 --coordinators 1 --checkpoint-every 0"
 
@@ -51,6 +52,21 @@ def test_a_confirmed_checkpoint_and_its_run_survive(
     cluster.start("--resume", "--steps 100000")
     cluster.train(groups=2)
     assert cluster.until("it answered", lambda: cluster.status().get("run_id")) == held["run_id"]
+
+
+def test_noisy_steps_whose_sums_are_stored_in_halves_survive(cluster: Cluster, disk: Disk):
+    options, script = f"{OPTIONS} --min-groups 2", Path(__file__).with_name("halves_script.py")
+    cluster.launch(options, script)
+    cluster.train(groups=2, steps=10)
+    cluster.black_out()
+    assert {event["stripes"] for event in cluster.events("stored_sum")} == {2}
+    applied = digests(cluster)
+    disk.cut_power()
+
+    cluster.launch(options, script)
+    cluster.until("it had gone on", lambda: cluster.status().get("step", 0) > max(applied)[0] + 2)
+    assert cluster.status()["redone_steps"] == 0
+    assert applied.items() <= digests(cluster).items()
 
 
 @pytest.mark.parametrize("what", ["credentials", "hf", "dcp"])

@@ -46,6 +46,16 @@ pub enum SumDiskTask {
         /// Its contents.
         bytes: Bytes,
     },
+    /// Write an early version of a block once the disk has nothing else to do, unless the file has that
+    /// block by then. A `Write` of the block must follow, since this may never happen.
+    WriteIfIdle {
+        /// The open file.
+        file: SumFile,
+        /// The block's index in the sum.
+        block: u32,
+        /// Its contents.
+        bytes: Bytes,
+    },
     /// The open file has all of its blocks. Gives `Written` or `Failed`.
     Finish(SumFile),
     /// Read a finished file, which a crash may have torn, and sync it. Gives `Written` or `Failed`.

@@ -2,7 +2,8 @@
 //!
 //! A replay applies these sums instead of computing them again, so it needs no deterministic
 //! kernels. Each lane cuts its sum into blocks. A *stripe* is every k-th block, and two hosts of the
-//! lane write it to a file each, as does one host outside it.
+//! lane write it to a file each, as does one host outside it. The halves of a large stripe are two stripes
+//! that have the same two hosts.
 //! `docs/CHECKPOINTS.md` describes the whole mechanism.
 
 use std::collections::BTreeMap;

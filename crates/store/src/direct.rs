@@ -119,6 +119,11 @@ impl Run {
         file.write_all_at(&self.buffer[start..end], base + start as u64)
     }
 
+    /// Whether the run is long enough for a direct write.
+    pub fn is_worth_writing(&self) -> bool {
+        self.used().len() >= WRITE_BYTES_MIN
+    }
+
     fn used(&self) -> Range<usize> {
         let start = (self.range.start % ALIGNMENT as u64) as usize;
         start..start + (self.range.end - self.range.start) as usize

@@ -6,7 +6,13 @@
 //! A finished file ends with the count of its blocks, the size of the largest, the total of their
 //! checksums, and a mark. Earlier releases wrote only the mark, which is enough to serve a file.
 
-use std::{collections::BTreeMap, fs::File, io, os::unix::fs::FileExt, path::Path};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
+};
 
 use bytes::{Buf, Bytes};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
@@ -26,6 +32,14 @@ const RUN_BYTES_MAX: u64 = 2 << 20;
 /// a commit waits for then has little left to write.
 const EARLY_SYNC_BYTES: usize = 8 << 20;
 
+/// Work for an idle disk, the most urgent first. Each is short, so that it delays no task for long.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Chore {
+    Sync,
+    WriteRun,
+    TakeBlock,
+}
+
 /// A file that is being written.
 pub struct OpenFile {
     name: SumFile,
@@ -37,6 +51,8 @@ pub struct OpenFile {
     end: u64,
     /// By block. A block that is written again replaces its checksum.
     checksums: BTreeMap<u32, u32>,
+    /// See [`SumDiskTask::WriteIfIdle`](spareline_protocol::SumDiskTask::WriteIfIdle).
+    put_off: VecDeque<(u32, Bytes)>,
     unsynced_bytes: usize,
     is_name_synced: bool,
 }
@@ -56,6 +72,7 @@ impl OpenFile {
             run,
             end: 0,
             checksums,
+            put_off: VecDeque::new(),
             unsynced_bytes: 0,
             is_name_synced: false,
         })
@@ -82,11 +99,36 @@ impl OpenFile {
         Ok(())
     }
 
-    pub fn is_due_for_sync(&self) -> bool {
-        !self.is_name_synced || self.unsynced_bytes >= EARLY_SYNC_BYTES
+    pub fn put_off(&mut self, block: u32, bytes: Bytes) {
+        self.put_off.push_back((block, bytes));
     }
 
-    pub fn sync(&mut self, folder: &Path) -> io::Result<()> {
+    /// The most urgent of what an idle disk could do for this file.
+    pub fn chore(&self) -> Option<Chore> {
+        if !self.is_name_synced || self.unsynced_bytes >= EARLY_SYNC_BYTES {
+            Some(Chore::Sync)
+        } else if self.run.is_worth_writing() {
+            Some(Chore::WriteRun)
+        } else {
+            (!self.put_off.is_empty()).then_some(Chore::TakeBlock)
+        }
+    }
+
+    pub fn do_chore(&mut self, chore: Chore, folder: &Path) -> io::Result<()> {
+        match chore {
+            Chore::Sync => self.sync(folder),
+            Chore::WriteRun => self.run.write(&self.file),
+            // An early version must never replace the final one.
+            Chore::TakeBlock => match self.put_off.pop_front() {
+                Some((block, bytes)) if !self.checksums.contains_key(&block) => {
+                    self.write(block, &bytes)
+                }
+                _ => Ok(()),
+            },
+        }
+    }
+
+    fn sync(&mut self, folder: &Path) -> io::Result<()> {
         self.run.write(&self.file)?;
         if std::mem::take(&mut self.unsynced_bytes) > 0 {
             self.file.sync_data()?;

@@ -13,6 +13,7 @@ mod drains;
 mod durable_commits;
 mod first_copies;
 mod global_batch;
+mod halves;
 mod hangs;
 mod last_step;
 mod lateness;

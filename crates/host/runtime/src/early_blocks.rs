@@ -13,7 +13,8 @@ use spareline_protocol::{Generation, Step};
 type Round = (Generation, Step);
 
 /// A block that buckets have not covered yet.
-struct Partial {
+struct Partial<For> {
+    purpose: For,
     block: u32,
     range: Range<usize>,
     /// Empty until the first bucket reaches the block.
@@ -22,7 +23,7 @@ struct Partial {
 }
 
 /// `For` says what the blocks are wanted for.
-pub(crate) struct EarlyBlocks<For>(Mutex<Option<(Round, For, Vec<Partial>)>>);
+pub(crate) struct EarlyBlocks<For>(Mutex<Option<(Round, Vec<Partial<For>>)>>);
 
 impl<For> Default for EarlyBlocks<For> {
     fn default() -> Self {
@@ -30,23 +31,27 @@ impl<For> Default for EarlyBlocks<For> {
     }
 }
 
-impl<For: Copy> EarlyBlocks<For> {
-    /// From now on, these blocks of this round are wanted.
+impl<For: Copy + PartialEq> EarlyBlocks<For> {
+    /// From now on, these blocks of this round are wanted, beside those for its other purposes.
     pub fn want(&self, round: Round, purpose: For, blocks: &[(u32, Range<usize>)]) {
         let partial = |(block, range): &(u32, Range<usize>)| Partial {
+            purpose,
             block: *block,
             range: range.clone(),
             bytes: Vec::new(),
             missing_bytes: range.len(),
         };
-        *self.0.lock() = Some((round, purpose, blocks.iter().map(partial).collect()));
+        let mut wanted = self.0.lock();
+        let former = wanted.take().filter(|it| it.0 == round).into_iter().flat_map(|it| it.1);
+        let others = former.filter(|it| it.purpose != purpose);
+        *wanted = Some((round, others.chain(blocks.iter().map(partial)).collect()));
     }
 
     /// Takes the bytes of a round's sum from `offset` on, and returns the blocks that they
     /// complete. A block that lies in one bucket shares its memory, which the trainer may overwrite.
     pub fn offer(&self, round: Round, offset: usize, bytes: &Bytes) -> Vec<(For, u32, Bytes)> {
         let mut wanted = self.0.lock();
-        let Some((_, purpose, blocks)) = wanted.as_mut().filter(|it| it.0 == round) else {
+        let Some((_, blocks)) = wanted.as_mut().filter(|it| it.0 == round) else {
             return Vec::new();
         };
         let mut complete = Vec::new();
@@ -65,7 +70,7 @@ impl<For: Copy> EarlyBlocks<For> {
                 }
                 part = std::mem::take(&mut it.bytes).into();
             }
-            complete.push((*purpose, it.block, part));
+            complete.push((it.purpose, it.block, part));
             false
         });
         complete
@@ -87,5 +92,18 @@ mod tests {
         assert_eq!(early.offer((generation, Step(4)), 0, &"????????".into()), []);
         assert_eq!(early.offer((generation, step), 3, &"defgh".into()), [(file, 3, "gh".into())]);
         assert_eq!(early.offer((generation, step), 0, &"abc".into()), [(file, 1, "cd".into())]);
+    }
+
+    #[test]
+    fn both_halves_of_a_round_get_their_blocks_and_an_earlier_round_gets_none() {
+        let (early, [former, round]) =
+            (EarlyBlocks::default(), [4, 5].map(|it| (Generation(1), Step(it))));
+        early.want(former, "earlier", &[(0, 0..1)]);
+        early.want(round, "odd", &[(1, 1..2)]);
+        early.want(round, "even", &[(0, 0..1)]);
+        assert_eq!(
+            early.offer(round, 0, &"ab".into()),
+            [("odd", 1, "b".into()), ("even", 0, "a".into())]
+        );
     }
 }

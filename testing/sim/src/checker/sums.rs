@@ -1,6 +1,6 @@
 //! Checks that the sums which a replay may need are stored, synced in time, and kept.
 
-use std::rc::Rc;
+use std::{collections::BTreeMap, rc::Rc};
 
 use spareline_coordinator_core::run_state::RunState;
 use spareline_protocol::{Chunk, LogId, Step, StoredSum, StoredSumsMode, SumFile, Timeouts, Vote};
@@ -54,6 +54,17 @@ impl World {
     pub fn is_sum_trailing(&self) -> bool {
         let mut unsynced = self.hosts.iter().flat_map(|host| &host.unsynced_sums);
         unsynced.any(|(file, _)| file.step == self.committed())
+    }
+
+    /// For each stripe of the step's sum that any disk has synced, on how many disks it is synced.
+    pub fn synced_copies(&self, step: Step) -> Vec<usize> {
+        let mut copies = BTreeMap::<_, usize>::new();
+        for (file, content) in self.hosts.iter().flat_map(|it| &it.disk.sums.files) {
+            if file.step == step && content.is_synced {
+                *copies.entry(file).or_default() += 1;
+            }
+        }
+        copies.into_values().collect()
     }
 
     fn files_of(&self, step: Step, sum: &StoredSum) -> Vec<SumFile> {
@@ -157,9 +168,13 @@ impl World {
                 && run_state.recent_record(step, file.generation).is_some()
                 && self.now < since + Timeouts::FIRST_COPY_WAIT.mul_f64(0.98)
         };
-        // A disk that hangs gets one wait, for the oldest of its files.
+        // A disk that hangs gets one wait, for the oldest of its files and for that one's other half.
         let is_writing = |&node: &Node| {
-            self.hosts[node.0].unsynced_sums.first().is_some_and(is_awaited) && self.is_calm(node)
+            let unsynced = &self.hosts[node.0].unsynced_sums;
+            let oldest = unsynced
+                .chunk_by(|a, b| (a.0.step, a.0.generation) == (b.0.step, b.0.generation))
+                .next();
+            oldest.is_some_and(|it| it.iter().any(is_awaited)) && self.is_calm(node)
         };
         if let Some(name) = self.host_nodes().find(is_writing).map(|node| self.name(node)) {
             self.breach_promise(format!("{what} while {name} syncs the sum of step {step}"));

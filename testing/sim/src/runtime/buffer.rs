@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use bytes::Bytes;
 
 /// Larger than any gradient with its ballast.
-const BUFFER_BYTES: usize = 4 << 20;
+const BUFFER_BYTES: usize = 5 << 20;
 /// Larger than any gradient without its ballast.
 pub const WORDS_BYTES_MAX: usize = 4096;
 

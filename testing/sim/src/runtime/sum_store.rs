@@ -50,7 +50,9 @@ impl World {
         if let SumDiskTask::Create { file, own_blocks, .. } = &task
             && !own_blocks.is_empty()
         {
-            self.hosts[node.0].own_sum = Some(*file);
+            let own = &mut self.hosts[node.0].own_sums;
+            own.retain(|it| (it.step, it.generation) == (file.step, file.generation));
+            own.push(*file);
         }
         // A trainer with its own exchange offers blocks early, and they may be wrong.
         if let SumDiskTask::Create { file, own_blocks, .. } = &task
@@ -72,7 +74,7 @@ impl World {
         match task {
             SumDiskTask::Finish(file) => {
                 // No vote of this host's waits for a copy that it keeps for another.
-                if self.hosts[node.0].own_sum == Some(file) {
+                if self.hosts[node.0].own_sums.contains(&file) {
                     self.hosts[node.0].unsynced_sums.push((file, self.now));
                 }
                 self.after_sum_disk(node, sync_time / 8, BackgroundWork::SumTask(Box::new(task)));
@@ -150,7 +152,13 @@ impl World {
                     SumFileContent { block_count: block_count as usize, ..Default::default() };
                 return drop(files.insert(file, content));
             }
-            SumDiskTask::Write { file, block, bytes } => {
+            SumDiskTask::WriteIfIdle { file, block, .. }
+                if files.get(&file).is_some_and(|it| it.blocks.contains_key(&block)) =>
+            {
+                return;
+            }
+            SumDiskTask::Write { file, block, bytes }
+            | SumDiskTask::WriteIfIdle { file, block, bytes } => {
                 let stored = trim(&bytes, checksum(file, block, &bytes));
                 let Some(content) = files.get_mut(&file) else { return };
                 content.checksums.insert(block, stored.checksum);

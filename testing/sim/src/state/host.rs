@@ -76,8 +76,8 @@ pub struct HostNode {
     pub unsynced_sums: Vec<(SumFile, Time)>,
     /// The sums that a backup has brought back since its last process, of which nobody can know.
     pub unreported_sums: Vec<SumFile>,
-    /// The latest file that the host has begun for a stripe of its own.
-    pub own_sum: Option<SumFile>,
+    /// The files of the latest round for which the host has begun a stripe of its own.
+    pub own_sums: Vec<SumFile>,
 }
 
 impl HostNode {

@@ -1,4 +1,5 @@
-//! The *allotment* of a round: who adds each range of the gradient, and in which order.
+//! The *allotment* of a round: who adds each range of the gradient, in which order, and which disks
+//! take it. `disks` has the last of those.
 //!
 //! Every host of a lane computes the same allotment from the round, and so from the log. The exchange
 //! is a reduce-scatter in *stages*, and then an all-gather back through the same stages. A run without
@@ -23,12 +24,14 @@
 //! **Ranks are sorted by zone, and each zone's ranges ascend with its ranks.** What a host sends or
 //! receives in a stage therefore lies in memory rank by rank, as one all-to-all needs it.
 
+mod disks;
 mod stages;
 #[cfg(test)]
 mod tests;
 mod tree;
 
 pub use self::{
+    disks::DiskShare,
     stages::{Order, Stage},
     tree::Allotment,
 };

@@ -11,11 +11,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     time::Duration,
 };
 
 use spareline_protocol::{
-    Generation, HostId, Now, Step, SumFile, SumHandling, SumReport, Timeouts,
+    Chunk, Generation, HostId, Now, Step, SumFile, SumHandling, SumReport, Timeouts,
 };
 
 use super::{
@@ -42,7 +43,8 @@ struct LateFile {
 pub(crate) struct SumWrites {
     /// The rounds whose sums the log does not list yet, and that of the last step.
     written: BTreeMap<RoundId, Stripes>,
-    writing: BTreeMap<(HostId, Step), LateFile>,
+    /// A host has up to two of a step, which are the halves of its stripe.
+    writing: BTreeMap<(HostId, Step, Chunk), LateFile>,
     /// See [`SumReport::Keeping`].
     keeping: BTreeMap<HostId, SumFile>,
     pub(super) debts: DiskDebts,
@@ -57,7 +59,7 @@ impl SumWrites {
         let run_state = view.run_state;
         match *report {
             SumReport::Written { file, checksum } => {
-                let of_host = (host, Step(0))..=(host, Step(u64::MAX));
+                let of_host = files_of(host, Step(0), Step(u64::MAX));
                 let is_done = |_: &_, it: &mut LateFile| {
                     it.has_progressed = true;
                     it.file == file
@@ -95,7 +97,8 @@ impl SumWrites {
             SumReport::Writing(file) => {
                 // A disk that hangs gets one wait, and not another for the next step. The sync of an
                 // aborted round's file is not reported, so such a file shows no hang.
-                let hung = self.writing.get(&(host, file.step.previous())).filter(|it| {
+                let before = files_of(host, file.step.previous(), file.step.previous());
+                let hung = self.writing.range(before).map(|it| it.1).find(|it| {
                     !it.has_progressed
                         && run_state.recent_record(it.file.step, it.file.generation).is_some()
                 });
@@ -103,7 +106,8 @@ impl SumWrites {
                 let is_out_of_time = !run_state.is_noisy()
                     && run_state.stored_sums().failed_disks().has_rank(file.rank)
                     && !view.budget().affords(Timeouts::FIRST_COPY_WAIT);
-                let awaited_until = match (hung, self.writing.get(&(host, file.step))) {
+                let key = (host, file.step, file.stripe);
+                let awaited_until = match (hung, self.writing.get(&key)) {
                     (Some(it), _) => it.awaited_until,
                     _ if is_out_of_time => view.now + view.timeouts().sum_write,
                     // The disk has only now got to this file, which gets as long as any other.
@@ -113,11 +117,13 @@ impl SumWrites {
                     _ => view.now + Timeouts::FIRST_COPY_WAIT,
                 };
                 let late = LateFile { file, awaited_until, has_progressed: false };
-                self.writing.insert((host, file.step), late);
+                let is_aborted = |_: &_, it: &mut LateFile| it.file.generation != file.generation;
+                self.writing.extract_if(files_of(host, file.step, file.step), is_aborted).count();
+                self.writing.insert(key, late);
             }
             SumReport::Keeping(file) => drop(self.keeping.insert(host, file)),
             SumReport::NotWritten(step, _) => {
-                self.writing.remove(&(host, step));
+                self.writing.extract_if(files_of(host, step, step), |_, _| true).count();
                 self.keeping.extract_if(host..=host, |_, it| it.step == step).count();
             }
             SumReport::Inventory { .. } | SumReport::Unreadable { .. } | SumReport::Failing(_) => {}
@@ -130,7 +136,7 @@ impl SumWrites {
         if trailing != self.trailing_since.map(|it| it.0) {
             self.trailing_since = trailing.map(|round| (round, view.now));
         }
-        self.writing.retain(|&(_, step), _| step.next() >= view.run_state.committed());
+        self.writing.retain(|&(_, step, _), _| step.next() >= view.run_state.committed());
         self.keeping.retain(|_, file| file.step >= view.run_state.committed());
     }
 
@@ -155,7 +161,7 @@ impl SumWrites {
             let copies = self.written.get(&round).and_then(|it| it.get(file));
             copies.is_some_and(|it| it.is_confirmed && (it.has_second || !wants_second))
         };
-        self.writing.iter().find_map(|(&(host, _), &LateFile { file, awaited_until, .. })| {
+        self.writing.iter().find_map(|(&(host, ..), &LateFile { file, awaited_until, .. })| {
             let is_due = round_of(file) == round
                 && (at < awaited_until || wants_second)
                 && !has_enough(file);
@@ -169,11 +175,11 @@ impl SumWrites {
     }
 
     /// The hosts that still owe a further copy of the last step's sum, and would be waited for at that time.
-    /// One that owes both its own and a kept one comes twice.
+    /// A host comes once for each file that it owes, and so up to three times.
     fn behind(&self, view: View, at: Now) -> impl Iterator<Item = HostId> {
         let run_state = view.run_state;
         let is_early = at < view.timing().step_began_at + view.timeouts().sum_write;
-        let own = self.writing.iter().map(|(&(host, _), late)| (host, late.file));
+        let own = self.writing.iter().map(|(&(host, ..), late)| (host, late.file));
         let all = own.chain(self.keeping.iter().map(|(&host, &file)| (host, file)));
         all.take_while(move |_| is_early).filter_map(move |(host, file)| {
             let slot = run_state.assignments().host(host).slot();
@@ -240,7 +246,7 @@ impl SumWrites {
             && view.votes().is_complete()
             && self.is_stored(view.run_state);
         let most = if is_only_wait { few(view) + 1 } else { 0 };
-        let behind = BTreeSet::from_iter(self.behind(view, view.now).take(2 * most));
+        let behind = BTreeSet::from_iter(self.behind(view, view.now).take(3 * most));
         self.debts.observe(view, Vec::from_iter(behind));
     }
 
@@ -309,6 +315,12 @@ impl SumWrites {
 /// A host that is still writing this long after it had the sum has said so.
 fn reported_within(view: View) -> Duration {
     view.timeouts().sum_write + view.run_state.spec().heartbeat() * 2
+}
+
+/// The keys of a host's late files, from the step `first` to the step `last`.
+fn files_of(host: HostId, first: Step, last: Step) -> RangeInclusive<(HostId, Step, Chunk)> {
+    let [least, greatest] = [0, u32::MAX].map(|it| Chunk { index: it, of: it });
+    (host, first, least)..=(host, last, greatest)
 }
 
 fn in_flight(run_state: &RunState) -> RoundId {
