@@ -43,11 +43,7 @@ _log = logging.getLogger(__name__)
 def main(args: list[str] | None = None) -> None:
     """Takes the place of `python -m torchtitan.train`, with the same options and recipes."""
     init_logger()
-    config = with_spareline(ConfigLoader().load(args))
-    structured_logger.init_structured_logger(
-        "training", config.dump_folder, enable=config.debug.enable_structured_logging
-    )
-    config.build().train()
+    with_spareline(ConfigLoader().load(args), start_structured_logger=True).build().train()
 
 
 def with_spareline(config: Trainer.Config, **options: Any) -> "SparelineTrainer.Config":
@@ -74,6 +70,9 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         normalize_losses_per_group: bool = False
         """Allows auxiliary and multi-token losses that count other tokens than the main loss. Each
         is then a mean within its group, which differs slightly from plain torchtitan's result."""
+        start_structured_logger: bool = False
+        """Starts that logger once this process has a rank. A script that starts it earlier reads
+        `RANK` too soon, so a spare must start over when it gets another rank."""
 
     def __init__(self, config: Config) -> None:
         self._recipe = recipe = deepcopy(config)
@@ -86,6 +85,10 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         dist.config.pipeline_per_edge_p2p = recipe.parallelism.pipeline_parallel_degree > 1
         torch.autograd.set_multithreading_enabled(False)
         shape = init_process_group(device_id=utils.get_local_device())
+        if recipe.start_structured_logger:
+            structured_logger.init_structured_logger(
+                "training", recipe.dump_folder, enable=recipe.debug.enable_structured_logging
+            )
         self._groups = shape.groups
         if shape.groups > 1 and not recipe.normalize_losses_per_group:
             settings.check_objectives(recipe)
