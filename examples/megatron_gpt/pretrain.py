@@ -26,10 +26,6 @@ spareline.init_process_group("nccl")  # Before the options are parsed, since tha
 
 # What `pretrain()` does before its loop.
 args = parse_and_validate_args()
-for name in "save", "eval_iters", "step_batch_size_schedule", "tensorboard_dir", "wandb_project":
-    assert not getattr(args, name), (
-        f"{name} is an option of Megatron's own loop, which this replaces"
-    )
 settings = pretrain_cfg_container_from_args(args, gpt_config_from_args(args))
 set_run_config(settings)
 initialize_megatron(training=True, skip_dependency_compilation=True)

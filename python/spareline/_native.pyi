@@ -230,6 +230,7 @@ class Task:
         has_distinct_seeds: bool
         first_batch_size: str | None
         optional_settings: list[str] | None
+        start_step: int | None
         is_balanced: bool
         run: int
 
@@ -310,6 +311,7 @@ class Done:
             chunks_max: int,
             update_may_span_chunks: bool,
             wants_transfer: bool,
+            start_step: int,
             built: BuiltModel | None,
         ) -> None: ...
 

@@ -1,4 +1,4 @@
-"""The run's step 0: the state that the script has built, or the checkpoint of another run."""
+"""The run's step 0: the state that the script has built or loaded, or another run's checkpoint."""
 
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -8,7 +8,10 @@ from torch.optim import Optimizer
 
 from spareline._native import Origin, Task
 from spareline.data.batch import BatchId
+from spareline.data.loader import BatchLoader
+from spareline.data.resume_points import Continuation
 from spareline.data.source import Source
+from spareline.errors import refusal
 from spareline.state.copies import Reach
 from spareline.state.inheritance import Heir
 from spareline.state.initial import InitialState
@@ -72,6 +75,30 @@ class Seed:
             last_step,
         )
         return start_from(origin, self._state, heir, self.source, first_batch, self.reach)
+
+    def begin_after(self, updates: int, own: BatchId, last_step: int | None) -> None:
+        """Puts the data where it would be had this run made these updates. `own` is any batch."""
+        if last_step is not None and last_step <= updates:
+            raise refusal(
+                f"the script ends after {last_step} steps, but its model has already had {updates}",
+                "count those steps or epochs too, or pass start_step=0 to count from 1",
+                halts_run=True,
+            )
+        source = self.source
+        if isinstance(source, BatchLoader) and source.facts["shuffle"] == "True":
+            taken = updates * own.groups * own.ranks * int(source.facts["batch_size"])
+            if taken % int(source.facts["len(dataset)"]):
+                raise refusal(
+                    f"start_step is {updates}, which is inside an epoch, but Spareline shuffles in "
+                    "another order than the loader did, so it would repeat some of that epoch's "
+                    "samples and leave others out",
+                    "pass a loader with shuffle=False over a dataset in the earlier order, such as "
+                    "Subset(dataset, order), or a batch function",
+                    halts_run=True,
+                )
+        after = Continuation([updates] * own.groups, own.run_seed, own.has_distinct_seeds)
+        self._state.resume_points.continuation = after
+        self._state.follow(self._state.settings)  # This makes the place a part of the state.
 
     def close(self) -> None:
         self._initial.close()

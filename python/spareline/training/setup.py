@@ -39,6 +39,7 @@ class Setup:
     partial_updates: bool = False
     health_check: Callable[[], object] | None = None
     context_parallel: "DataParallel | None" = None
+    start_step: int = 0
 
     @property
     def rank(self) -> int:

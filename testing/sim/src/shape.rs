@@ -396,6 +396,7 @@ impl Shape {
             chunks_max: if self.update_needs_group() { 1 } else { self.chunks_max },
             update_may_span_chunks: false,
             wants_transfer: self.wants_transfer,
+            start_step: 0,
             built: self.needs_group.map(|needs_group| BuiltModel {
                 rank_parameters: self.parameters / u64::from(self.spec.hosts_per_group),
                 last_step: self.last_step,

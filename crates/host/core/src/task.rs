@@ -29,6 +29,8 @@ pub enum Task {
         optional_settings: Option<Vec<String>>,
         has_distinct_seeds: bool,
         first_batch_size: Option<String>,
+        /// `None` as long as the trainer may choose it.
+        start_step: Option<u64>,
     },
     /// Set the state to step 0: the seed, or the run's origin. Gives `Changed` or `Continued`.
     Seed,
@@ -277,6 +279,8 @@ pub struct Layout {
     pub wants_transfer: bool,
     /// For the leader, if the host joined before building its model.
     pub built: Option<BuiltModel>,
+    /// See [`spareline_protocol::Report::start_step`].
+    pub start_step: u64,
 }
 
 impl Layout {

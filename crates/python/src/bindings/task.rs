@@ -18,7 +18,7 @@ fn piece(protocol::Piece { part, from, to, of }: protocol::Piece) -> Piece {
 #[pyclass(frozen, module = "spareline._native")]
 pub enum Task {
     /// `groups` is the number that the run began with, which decides the layout of the data.
-    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0, first_batch_size = None, is_balanced = false, optional_settings = None))]
+    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0, first_batch_size = None, is_balanced = false, optional_settings = None, start_step = None))]
     Prepare {
         rank: u32,
         ranks: u32,
@@ -36,6 +36,8 @@ pub enum Task {
         /// Whether absent groups' micro-batches are shared out.
         is_balanced: bool,
         optional_settings: Option<Vec<String>>,
+        /// `None` as long as the script may choose it.
+        start_step: Option<u64>,
     },
     Seed {},
     Install {
@@ -124,6 +126,7 @@ pub enum Done {
         chunks_max: u32,
         update_may_span_chunks: bool,
         wants_transfer: bool,
+        start_step: u64,
         built: Option<BuiltModel>,
     },
     Changed {},
@@ -307,7 +310,9 @@ impl Task {
                 has_distinct_seeds,
                 first_batch_size,
                 optional_settings,
+                start_step,
             } => Self::Prepare {
+                start_step,
                 optional_settings,
                 has_distinct_seeds,
                 first_batch_size,
@@ -404,6 +409,7 @@ impl From<Done> for host::Done {
                 chunks_max,
                 update_may_span_chunks,
                 wants_transfer,
+                start_step,
                 built,
             } => Self::Prepared(host::Layout {
                 summed_bytes,
@@ -412,6 +418,7 @@ impl From<Done> for host::Done {
                 chunks_max,
                 update_may_span_chunks,
                 wants_transfer,
+                start_step,
                 built: built.map(|built| built.0),
             }),
             Done::Changed {} => Self::Changed,

@@ -1,6 +1,7 @@
 """Megatron-Core under Spareline. docs/MEGATRON.md is the guide.
 
 - `run` has the `Run` that a script uses, and `config` refuses what that cannot honour.
+- `pretrain` finds the step of a loaded checkpoint, and refuses the options of Megatron's loop.
 - `weights` gives the run the optimizer's masters, and fills Megatron's own weights from them.
 - `places` says where each of those lies in the whole model.
 - `buckets` lets the gradients leave during the backward pass.

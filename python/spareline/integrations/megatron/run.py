@@ -1,7 +1,7 @@
 """A `Run` for Megatron-Core's model, schedules, optimizer and scheduler."""
 
 import traceback
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import wraps
 from typing import Any, NoReturn
@@ -19,6 +19,7 @@ from spareline.integrations.hooks import replaced
 from spareline.integrations.megatron.buckets import EarlyBuckets
 from spareline.integrations.megatron.config import check_balanced, check_model, checked_optimizers
 from spareline.integrations.megatron.experts import ExpertBiases, reset_shared_experts
+from spareline.integrations.megatron.pretrain import check_options, loaded_step
 from spareline.integrations.megatron.weights import Weights
 from spareline.parallel import replica_group
 from spareline.state.schedules import Seekable
@@ -45,6 +46,10 @@ class MegatronRun(Run):
         increment: What the scheduler advances by after each update.
         state: As for `Run`.
         on_step: As for `Run`. Megatron's weights are not up to date in it, but `masters` are.
+        start_step: As for `Run`. By default it is the step of the Megatron checkpoint that the
+            script has loaded, if any.
+        handled_options: Options of Megatron's own loop, such as `"eval_iters"`, that the script
+            obeys itself. Any other is refused, since it would have no effect.
         options: `Run`'s other arguments, except for `clip_norm` and the parallel groups.
     """
 
@@ -57,8 +62,11 @@ class MegatronRun(Run):
         increment: int | None = None,
         state: Mapping[str, object] | None = None,
         on_step: Callable[[Commit], object] | None = None,
+        start_step: int | None = None,
+        handled_options: Collection[str] = (),
         **options: Any,
     ) -> None:
+        check_options(handled_options)
         self._chunks: list[Any] = [model] if isinstance(model, nn.Module) else list(model)
         check_model(self._chunks)
         optimizers = checked_optimizers(optimizer)
@@ -96,6 +104,7 @@ class MegatronRun(Run):
             },
             clip_norm=max(optimizers[0].config.clip_grad, 0) or None,
             on_step=after_update,
+            start_step=loaded_step(scheduler, increment) if start_step is None else start_step,
             data_parallel=parallel_state.get_data_parallel_group(),
             context_parallel=parallel_state.get_context_parallel_group(),
             **{"partial_updates": on_step is None, **options},

@@ -196,6 +196,7 @@ impl RunState {
             Entry::WrongReplay(why) => self.note_wrong_replay(why, out),
             Entry::Inexact(it) if it.step == self.position.next() => self.note_impasse(it, out),
             Entry::Waited(time) => self.rollbacks.waited = time,
+            Entry::StartStep(updates) => self.plan.start_step = updates,
             Entry::MissedEarlier(missed) => self.plan.missed_earlier = missed,
             Entry::StateSurvived => self.note_surviving_state(),
             Entry::RetrySum(step) => self.stored_sums.try_again(step),

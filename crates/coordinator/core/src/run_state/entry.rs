@@ -225,6 +225,8 @@ pub enum Entry {
     Waited(std::time::Duration),
     /// See [`spareline_protocol::Report::missed_earlier`].
     MissedEarlier(Vec<u64>),
+    /// See [`spareline_protocol::Report::start_step`].
+    StartStep(u64),
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.

@@ -25,6 +25,9 @@ pub(super) struct Plan {
     /// See [`spareline_protocol::Report::missed_earlier`].
     #[serde(default)]
     pub missed_earlier: Vec<u64>,
+    /// See [`spareline_protocol::Report::start_step`].
+    #[serde(default)]
+    pub start_step: u64,
 }
 
 impl Default for Plan {
@@ -38,6 +41,7 @@ impl Default for Plan {
             spent_batches: BTreeSet::new(),
             counts_epochs: false,
             missed_earlier: Vec::new(),
+            start_step: 0,
         }
     }
 }

@@ -134,10 +134,12 @@ impl Host {
                 log_id,
                 has_distinct_seeds,
                 first_batch_size,
+                start_step,
                 ..
             } => {
                 self.view.has_distinct_seeds = has_distinct_seeds;
                 self.view.first_batch_size = first_batch_size;
+                self.view.start_step = start_step;
                 self.view.join(run, spec, settings, &mut self.out);
                 // This goes backwards only if an operator has accepted the loss of log entries.
                 self.view.log_id = log_id;

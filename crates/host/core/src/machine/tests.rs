@@ -64,6 +64,7 @@ impl Fixture {
             settings: Vec::new(),
             log_id: LogId::default(),
             has_distinct_seeds: true,
+            start_step: None,
             first_batch_size: None,
         });
         it.tell(Notice::Lane(lane(&[0, 1, 2])));

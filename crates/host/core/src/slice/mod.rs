@@ -616,6 +616,7 @@ impl Slice {
                 earlier_settings: view.earlier_settings(slot.rank),
                 optional_settings: view.optional_settings(),
                 has_distinct_seeds: view.has_distinct_seeds,
+                start_step: view.start_step,
                 first_batch_size: view.first_batch_size.clone(),
             };
             return Ok(Some((Job::Prepare(slot.rank), task)));

@@ -47,6 +47,7 @@ impl Admission {
     pub fn log_descriptions(&mut self, cx: &mut Context) -> Option<Entry> {
         last_step::log_last_step(cx)
             .or_else(|| self.settings.log(cx))
+            .or_else(|| settings::log_start_step(cx.view()))
             .or_else(|| settings::log_missed_earlier(cx.view()))
     }
 

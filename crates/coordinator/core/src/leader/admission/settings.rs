@@ -59,6 +59,18 @@ impl UnloggedSettings {
     }
 }
 
+/// Only the script can tell how many updates a checkpoint had that it has loaded by itself.
+pub(super) fn log_start_step(view: View) -> Option<Entry> {
+    if view.run_state.committed().0 > 0 {
+        return None;
+    }
+    // No group takes part in a step before all of its ranks have reported, so one rank is enough.
+    let hosts = view.run_state.spec().group_ids().filter_map(|it| view.members(it).next());
+    let reported =
+        hosts.filter(|&it| view.is_alive(it)).find_map(|it| view.session(it).report.start_step)?;
+    (reported != view.run_state.start_step()).then_some(Entry::StartStep(reported))
+}
+
 /// Only the script can tell how the origin's batches are dealt to this run's groups.
 pub(super) fn log_missed_earlier(view: View) -> Option<Entry> {
     let run_state = view.run_state;

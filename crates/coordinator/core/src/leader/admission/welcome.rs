@@ -78,6 +78,7 @@ fn welcome(run_state: &RunState, session: u64, host: HostId, is_new_process: boo
         settings,
         log_id,
         has_distinct_seeds: run_state.has_distinct_seeds(),
+        start_step: (run_state.committed().0 > 0).then(|| run_state.start_step()),
         first_batch_size: run_state.model().and_then(|it| it.first_batch_size()),
     }
 }

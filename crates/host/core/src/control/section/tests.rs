@@ -59,6 +59,7 @@ impl Section {
                 settings: Vec::new(),
                 log_id: LogId::default(),
                 has_distinct_seeds: true,
+                start_step: None,
                 first_batch_size: None,
             };
             section.on_notice(ms(0), Incarnation(nth), &welcome);

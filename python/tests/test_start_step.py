@@ -1,0 +1,62 @@
+"""A run that begins with the script's own checkpoint trains what the plain run would have."""
+
+from pathlib import Path
+
+import pytest
+import torch
+
+import spareline
+import start_step_script as script
+from cluster import PATIENCE_S, Cluster
+
+START = 20
+
+
+def launch(cluster: Cluster, source: str, steps: int, flags: str = "", start: int = START) -> None:
+    torch.save(script.plain(START), saved := cluster.out / "saved.pt")
+    options = f"--groups {script.GROUPS} --min-groups {script.GROUPS} --spares 0 {flags}"
+    cluster.launch(options, Path(script.__file__), saved, source, str(start), str(steps))
+
+
+def assert_ends_as_plain(cluster: Cluster, steps: int) -> None:
+    cluster.finish()
+    exported = cluster.export()
+    (cluster.out / "export.safetensors").unlink()
+    for name, expected in script.plain(steps)["model"].items():
+        torch.testing.assert_close(exported[name], expected)
+
+
+@pytest.mark.parametrize("source", ["loader", "function", "stream"])
+def test_it_goes_on_with_the_next_step_and_batch_and_so_does_a_run_from_its_store(cluster, source):
+    launch(cluster, source, 30)
+    assert_ends_as_plain(cluster, 30)
+    assert len(cluster.log()) == 30 - START
+    store, cluster.dir = cluster.dir / "store", cluster.out / "next"
+    launch(cluster, source, 35, f"--from-store {store}")
+    assert_ends_as_plain(cluster, 35)
+
+
+def test_a_blackout_before_any_checkpoint_replays_from_the_same_place(cluster: Cluster):
+    launch(cluster, "loader", 90, "--checkpoint-every 0 --stored-sums off")
+    cluster.until("a step had committed", cluster.commits)
+    cluster.black_out()
+    # The run has begun, so it keeps its own count.
+    launch(cluster, "loader", 90, start=0)
+    assert_ends_as_plain(cluster, 90)
+
+
+@pytest.mark.parametrize(
+    ("source", "steps", "cause"),
+    [("shuffled", 30, "inside an epoch"), ("loader", START, f"has already had {START}")],
+)
+def test_a_start_that_cannot_go_on_is_refused(cluster: Cluster, source, steps, cause):
+    launch(cluster, source, steps)
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert cause in cluster.output() and not cluster.commits()
+
+
+@pytest.mark.parametrize("start_step", [-1, 2.5, "20", None])
+def test_a_start_that_is_no_count_is_refused(start_step):
+    model, optimizer, _ = script.build().values()
+    with pytest.raises(spareline.BadInputError, match="start_step is"):
+        spareline.Run(model, optimizer, start_step=start_step)
