@@ -8,10 +8,9 @@
 /// Takes the place of the standard macro in the whole crate. That one panics if stderr is closed or
 /// full, and a launcher would take all of its hosts with it.
 macro_rules! eprintln {
-    ($($argument:tt)*) => {{
-        use std::io::Write as _;
-        let _ = writeln!(std::io::stderr(), $($argument)*);
-    }};
+    ($($argument:tt)*) => {
+        $crate::output::Stream::Stderr.print((format!($($argument)*) + "\n").as_bytes())
+    };
 }
 
 mod commands;
@@ -21,6 +20,7 @@ mod exit;
 mod logging;
 mod machine;
 mod options;
+mod output;
 mod program;
 mod runtime;
 mod table;
@@ -61,6 +61,7 @@ pub fn main(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> u8 {
             if usage.use_stderr() { Exit::BadInput } else { Exit::Success }
         }
     };
+    output::finish();
     exit as u8
 }
 

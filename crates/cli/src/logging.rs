@@ -5,6 +5,8 @@ use std::io::{self, IsTerminal};
 use spareline_protocol::Refusal;
 use tracing_subscriber::EnvFilter;
 
+use crate::output::Stream;
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logging")]
 pub struct Options {
@@ -32,7 +34,7 @@ impl Options {
         })?;
         let builder = tracing_subscriber::fmt()
             .with_env_filter(filter)
-            .with_writer(io::stderr)
+            .with_writer(|| Stream::Stderr)
             // A log on a full disk must not take the node down with it.
             .log_internal_errors(false);
         // A program that embeds this command may have a subscriber already. It keeps it.

@@ -68,6 +68,9 @@ impl Command {
                 "if you accept that, put `env -u SPARELINE_CREDENTIALS` before the command",
             ));
         }
+        if matches!(self, Self::Run(_) | Self::Launch(_)) {
+            crate::output::write_in_background()?;
+        }
         match self {
             Self::Demo(args) => demo::run(args),
             Self::Coordinator(args) => coordinator::run(args),

@@ -12,8 +12,9 @@ use std::{
     time::Duration,
 };
 
+use crate::output::STALL_MAX;
+
 const COPY_EVERY: Duration = Duration::from_secs(1);
-const LAST_COPY_MAX: Duration = Duration::from_secs(10);
 const BLOCK_BYTES: usize = 1 << 20;
 
 /// One file, and its copy.
@@ -84,7 +85,7 @@ impl Mirror {
 
 impl Drop for Mirror {
     fn drop(&mut self) {
-        if self.stop.send(()).is_ok() && self.ended.recv_timeout(LAST_COPY_MAX).is_err() {
+        if self.stop.send(()).is_ok() && self.ended.recv_timeout(STALL_MAX).is_err() {
             eprintln!("warning: --record is stalled, so the end of the logs is only under --dir");
         }
     }

@@ -1,12 +1,9 @@
 //! What the user sees of the hosts: their output under their names, and each error once.
 
-use std::{
-    collections::BTreeSet,
-    io::{self, Write},
-    process::ExitStatus,
-};
+use std::{collections::BTreeSet, process::ExitStatus};
 
 use super::process::Node;
+use crate::output::Stream;
 
 const ERRORS_KEPT_MAX: usize = 1024;
 const TRACEBACK: &str = "Traceback (most recent call last):";
@@ -25,10 +22,10 @@ impl Terminal {
     pub fn relay(&self, node: &mut Node) {
         let has_ended = !node.listing.alive;
         let lines = node.stdout.new_lines(has_ended);
-        write(io::stdout(), node, lines.iter().map(String::as_str));
+        write(Stream::Stdout, node, lines.iter().map(String::as_str));
         if self.shows_stderr {
             let lines = node.stderr.new_lines(has_ended);
-            write(io::stderr(), node, lines.iter().map(String::as_str));
+            write(Stream::Stderr, node, lines.iter().map(String::as_str));
         }
     }
 
@@ -37,7 +34,7 @@ impl Terminal {
             self.shown.pop_first();
         }
         if self.shown.insert(origin.into()) && !(self.shows_stderr && node.is_host()) {
-            write(io::stderr(), node, text.lines());
+            write(Stream::Stderr, node, text.lines());
         }
     }
 
@@ -60,8 +57,7 @@ pub fn without_numbers(text: &str) -> String {
     text.replace(|it: char| it.is_ascii_digit(), "")
 }
 
-fn write<'a>(mut out: impl Write, node: &Node, lines: impl Iterator<Item = &'a str>) {
+fn write<'a>(stream: Stream, node: &Node, lines: impl Iterator<Item = &'a str>) {
     let text: String = lines.map(|line| format!("[{}] {line}\n", node.name())).collect();
-    // A terminal that has gone away must not end the run.
-    let _ = out.write_all(text.as_bytes());
+    stream.print(text.as_bytes());
 }

@@ -169,13 +169,33 @@ fn the_steps_are_written_although_the_coordinators_go_right_after_their_last_sta
     job.run("stop --wait");
     hosts.iter().for_each(|&host| until_in_state(host, 'Z'));
 
-    // The launcher collects the hosts, hears of the stop, and blocks as it prints that.
-    while job.pipe.write(b"\0").is_ok() {}
+    // The launcher collects the hosts, hears of the stop, prints that, and syncs `nodes.json`. Only
+    // then does it ask for the steps, so a reader that does not sleep can freeze it in between.
     kill_process(job.launcher(), Signal::CONT).unwrap();
-    job.until("the coordinator has had its turn", |it| it.state == State::Stopped);
-    kill_process(coordinator, Signal::TERM).unwrap();
+    while !job.printed().contains("stopped cleanly") {
+        let has_ended = job.launcher.try_wait().unwrap().is_some();
+        assert!(!has_ended || job.printed().contains("stopped cleanly"));
+    }
+    _ = kill_process(job.launcher(), Signal::STOP);
+    _ = kill_process(coordinator, Signal::TERM);
     until_in_state(coordinator, 'Z');
+    _ = kill_process(job.launcher(), Signal::CONT);
     assert_eq!(job.ends_saved(0), held_at);
+}
+
+#[test]
+fn a_launcher_whose_output_is_not_read_restarts_a_host_and_saves() {
+    let mut job = Job::training();
+    while job.pipe.write(b"\0").is_ok() {}
+    for _ in 0..2 {
+        let killed = job.node("h0");
+        kill_process(killed, Signal::KILL).unwrap();
+        eventually("the host is restarted", || (job.node("h0") != killed).then_some(()));
+    }
+    kill_process(job.launcher(), Signal::INT).unwrap();
+    eventually("the run ends", || job.dir.path().join("run/steps.jsonl").exists().then_some(()));
+    job.ends_saved(130);
+    assert_eq!(job.printed().matches("h0 has ended").count(), 2);
 }
 
 #[test]
