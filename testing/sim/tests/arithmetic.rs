@@ -212,3 +212,32 @@ fn a_slow_sampled_step_puts_the_next_sample_off_by_at_most_2000_steps() {
     let is_sample = |it: &_| matches!(it, Change::Reviewed { review: Review::Sample { .. }, .. });
     assert!(train(&mut world, 2000).iter().any(is_sample));
 }
+
+#[test]
+fn a_catch_pins_a_checkpoint_from_before_the_last_check_that_the_host_passed() {
+    for (store, samples_before) in [(None, 1), (Some("store".into()), 0), (Some("store".into()), 2)]
+    {
+        let mut shape = Shape { compute_time: SECOND / 10, ..shape(3, 1, 1) };
+        (shape.spec.checks.sample_share, shape.spec.store) = (0.005, store);
+        (shape.spec.checkpoint_every_steps, shape.spec.keep_last_checkpoints) = (20, 2);
+        let mut world = at_step(shape, 0, 110);
+        let sampled_at = |it: &World| it.run_state().unwrap().reviews().sampled_at;
+        for _ in 0..samples_before {
+            let before = sampled_at(&world);
+            assert_eq!(world.run_until(FOR_GOOD, |it| sampled_at(it) > before), Ok(true));
+            train(&mut world, 2);
+        }
+        let clean = Step(sampled_at(&world).0.max(100) / 20 * 20);
+
+        // The checker allows no wrong step, so the fault begins with the sample that catches it.
+        let (before, faulty) = (sampled_at(&world), holder(&world, "g1r0"));
+        assert_eq!(world.run_until(FOR_GOOD, |it| sampled_at(it) > before), Ok(true));
+        world.inflict(Fault::Scale(faulty, 1), SECOND);
+        train(&mut world, 300);
+        assert_eq!(caught(&world), [world.name(faulty)]);
+        let catalog = world.run_state().unwrap().catalog();
+        let pinned = Vec::from_iter(catalog.iter().filter(|it| it.is_pinned).map(|it| it.step));
+        assert!(pinned == [clean] || pinned == [Step(clean.0 - 20)], "{pinned:?}, {clean}");
+        assert!(catalog.iter().count() <= 5);
+    }
+}

@@ -89,13 +89,15 @@ impl CheckpointManager {
             Some(_) => KEPT_ON_DISKS,
             None => cluster.spec.keep_last_checkpoints as usize,
         };
+        let checked = cluster.catalog.last_checked();
         for checkpoint in cluster.catalog.in_tier(Tier::Disks).rev() {
             let step = checkpoint.step;
             let missing = checkpoint.shards.iter();
             let missing: Vec<_> =
                 missing.filter(|p| !self.inventories.is_held(cluster, &p.shard)).collect();
             let is_readable = missing.is_empty();
-            let is_pinned = checkpoint.is_pinned_in(Tier::Disks);
+            let is_pinned = checkpoint.is_pinned_in(Tier::Disks)
+                || checked == Some(step) && !checkpoint.is_durable();
             if is_readable
                 && (is_pinned || tier.iter().filter(|newer| newer.is_readable).count() < kept)
             {

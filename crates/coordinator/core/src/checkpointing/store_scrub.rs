@@ -85,7 +85,8 @@ impl CheckpointManager {
                 && !self.proposals.has(&CatalogEntry::Incomplete { step: it.step }),
             is_in_use: it.is_pinned
                 || it.awaits_look()
-                || [self.last_loaded, self.candidate()].contains(&Some(it.step)),
+                || [self.last_loaded, self.candidate(), cluster.catalog.last_checked()]
+                    .contains(&Some(it.step)),
         };
         let listed = cluster.catalog.in_tier(Tier::Store);
         listed.filter(|it| !self.proposals.is_retiring(it.step, Tier::Store)).map(entry).collect()

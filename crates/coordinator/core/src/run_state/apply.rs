@@ -6,7 +6,7 @@ use spareline_protocol::{
 };
 
 use super::{
-    Baseline, CatalogChange, CatalogEntry, Change, Entry, Fault, FaultRecord, Membership,
+    Baseline, CatalogChange, CatalogEntry, Change, Entry, Evidence, Fault, FaultRecord, Membership,
     PlacedShard, Review, Role, RunState, SkipReason, SkippedBatch, VoteResult, WrittenSum,
 };
 use crate::placement::Move;
@@ -473,6 +473,7 @@ impl RunState {
                         self.assignments.pass_check(group, None);
                     }
                 }
+                self.note_checked_steps();
                 if membership.faults.is_empty() {
                     let left_out = participants.without(&membership.participants);
                     left_out.iter().for_each(|group| self.assignments.owe_check(group));
@@ -614,6 +615,9 @@ impl RunState {
             }
             self.assignments.note_if_slow(fault.host, self.committed());
             self.record_fault(fault);
+            if let Evidence::Recomputed { pinned: Some(step), .. } = fault.evidence {
+                self.catalog.set_pinned(step, true);
+            }
             if fault.cause.is_wrong_result() {
                 self.reviews.counts.caught += 1;
                 self.reviews.opinions.retain(|it| !it.hosts.contains(&fault.host));
@@ -657,6 +661,14 @@ impl RunState {
 
     fn has_begun_training(&self) -> bool {
         self.committed() > Step(0) || !self.loading && !self.starting_up
+    }
+
+    pub(super) fn note_checked_steps(&mut self) {
+        let at_work = self.assignments.hosts().filter(|(_, it)| it.slot().is_some());
+        let first_unchecked = at_work.filter_map(|(_, it)| it.trust.unchecked_since).min();
+        let takes_samples = self.spec.checks.sample_share > 0.0 && self.spec.groups > 1;
+        let through = first_unchecked.map_or(Step(0), Step::previous);
+        self.catalog.set_checked_through(takes_samples.then_some(through));
     }
 
     fn record_fault(&mut self, fault: Fault) {

@@ -212,6 +212,9 @@ pub enum Evidence {
         error_permille: Option<u64>,
         /// The first and the last committed step that may hold unchecked gradients of the host.
         unchecked: Option<(Step, Step)>,
+        /// The checkpoint with the fewest of those steps, which this catch pins.
+        #[serde(default)]
+        pinned: Option<Step>,
         /// Not 0 if a new process was caught by older ones. The next that differs halts the run, since
         /// a difference that follows the hosts' age comes from the script.
         newer_in_a_row: u32,
@@ -272,13 +275,25 @@ impl Evidence {
                     more => format!("its links to {peer} and {more} more were broken"),
                 }
             }
-            Self::Recomputed { group, batch, by, error_permille, unchecked, newer_in_a_row } => {
+            Self::Recomputed {
+                group,
+                batch,
+                by,
+                error_permille,
+                unchecked,
+                pinned,
+                newer_in_a_row,
+            } => {
                 let error = error_permille.map_or(String::new(), |permille| match permille {
                     0..10_000 => format!(" by {}%", permille as f64 / 10.0),
                     _ => format!(" by {:.1e} times its size", permille as f64 / 1e3),
                 });
                 let touched = unchecked.map_or(String::new(), |(first, last)| {
-                    format!("; its work in steps {first} to {last} was not checked")
+                    let pin = pinned.map(|it| format!(", so checkpoint {it} is pinned"));
+                    format!(
+                        "; its work in steps {first} to {last} was not checked{}",
+                        pin.unwrap_or_default()
+                    )
                 });
                 let shown = format!("{error}, as {by} showed on batch {batch} of {group}");
                 match newer_in_a_row {

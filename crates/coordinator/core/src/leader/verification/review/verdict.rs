@@ -271,6 +271,7 @@ pub fn blame(view: View, batch: &Batch, wrong: &Opinion, right: &Opinion) -> Vec
             by: right.by,
             error_permille: outcome.summary().map(|_| (error * 1e3).round() as u64),
             unchecked: since.map(|first| (first, run_state.committed())),
+            pinned: since.and_then(|first| run_state.catalog().last_before(first)),
             newer_in_a_row: u32::from(
                 is_newer && trust.is_untried && !trust.is_convicted && cause == Cause::Miscomputed,
             ),
