@@ -12,6 +12,7 @@ from functools import partial
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 import torch
@@ -20,7 +21,7 @@ import torch.distributed as dist
 from cluster import PATIENCE_S, Cluster, lines
 from megatron_script import parallel_state, recipe
 from spareline import BadInputError, Stream
-from spareline.integrations.megatron import MegatronRun, config
+from spareline.integrations.megatron import MegatronRun, config, pretrain
 from spareline.state.settings import Settings
 from test_gpu_faults import OPTIONS
 
@@ -225,6 +226,34 @@ def built(request):
     yield recipe.build(recipe.parser.parse_args(getattr(request, "param", [])))
     parallel_state.destroy_model_parallel()
     dist.destroy_process_group()
+
+
+def test_the_run_begins_at_the_step_that_megatron_has_loaded(built, monkeypatch):
+    chunks, optimizer, scheduler = built
+    assert pretrain.loaded_step(scheduler, 16) == 0
+    scheduler.step(16 * 7)
+    monkeypatch.setattr("spareline.Run.__init__", begin := Mock())
+    monkeypatch.setattr(MegatronRun, "adapter", Mock(), raising=False)
+    MegatronRun(chunks, optimizer, scheduler, increment=16)
+    assert begin.call_args.kwargs["start_step"] == 7
+
+    # With --no-load-optim, only the training state knows the step.
+    state = SimpleNamespace(iteration=20, consumed_train_samples=320)
+    args = SimpleNamespace(global_batch_size=16)
+    loaded = SimpleNamespace(get_train_state=lambda: state, get_args=lambda: args)
+    monkeypatch.setattr(pretrain, "_globals", lambda: loaded)
+    assert pretrain.loaded_step(scheduler, 16) == 20
+    args.global_batch_size = 32
+    with pytest.raises(BadInputError, match="start_step=20, and shift the dataset by -320"):
+        pretrain.loaded_step(scheduler, 32)
+
+
+def test_an_option_of_megatrons_own_loop_is_refused_unless_the_script_obeys_it(built, monkeypatch):
+    variables = SimpleNamespace(_GLOBAL_ARGS=SimpleNamespace(exit_interval=10, eval_iters=5))
+    monkeypatch.setattr(pretrain, "_globals", lambda: variables)
+    with pytest.raises(BadInputError, match="exit_interval is 10"):
+        MegatronRun(*built[:2], handled_options=["eval_iters"])
+    pretrain.check_options(["eval_iters", "exit_interval"])
 
 
 def test_a_setting_that_cannot_be_honoured_is_refused_by_name(built, monkeypatch):

@@ -311,6 +311,18 @@ def test_the_example_runs_an_unchanged_recipe(cluster: Cluster):
     assert cluster.output().count("step:  1 ") == 1
 
 
+def test_a_spare_of_the_example_takes_any_rank_without_starting_over(cluster: Cluster):
+    options = ["--module=recipes", "--config=llama", f"--output-dir={cluster.out}"]
+    shape = "--groups 1 --hosts-per-group 2 --spares 1"
+    cluster.launch(shape, HERE.parents[1] / "examples/titan/train.py", *options)
+    cluster.train(groups=1, steps=1)
+    spare = cluster.pids()["h2"]
+    cluster.until("the spare had joined", lambda: len(cluster.status().get("hosts", [])) == 3)
+    cluster.command("drain", cluster.holder(0, 1))
+    cluster.until("the spare had trained", lambda: cluster.events("applied", "h2"))
+    assert cluster.pids()["h2"] == spare and "starts over" not in cluster.output()
+
+
 def deepseek() -> Trainer.Config:
     return titan_script.recipe(Path("/unused"), "deepseek", "fsdp", ["pretrained"])
 

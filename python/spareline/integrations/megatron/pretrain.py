@@ -36,7 +36,7 @@ def check_options(handled: Collection[str]) -> None:
     for name, instead in _OF_LOOP.items():
         if (value := getattr(args, name, None)) and name not in handled:
             raise refusal(
-                f"{name} is {value!r}, but only Megatron's own loop obeys that, and it does not run",
+                f"{name} is {value!r}, but only Megatron's own loop obeys that, which is not run",
                 f'{instead}; if the script obeys it itself, pass handled_options=["{name}"]',
             )
 
@@ -61,5 +61,5 @@ def loaded_step(scheduler: Any, increment: int | None) -> int:
 
 
 def _globals() -> ModuleType | None:
-    """A script for Megatron-Core alone does not import these, and has neither options nor a step."""
+    """A script for Megatron-Core alone does not import these, and has no options or step."""
     return sys.modules.get("megatron.training.global_vars")
