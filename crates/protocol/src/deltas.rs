@@ -6,8 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Assignment, Digest, DomainId, Generation, GroupId, GroupSet, Incarnation, Lane, LogId,
-    MachineId, Peer, Round, Slot, StepRecord, StepSize,
+    Assignment, DealtBatch, Digest, DomainId, FailedDisks, Generation, GroupId, GroupSet,
+    Incarnation, Lane, LogId, MachineId, Owed, Part, Peer, RestoreId, Round, Slot, StandIn, Step,
+    StepRecord, StepSize, SumHandling, Transfer, Zones,
 };
 
 /// The [`Assignment`]s of several hosts of one group, who all need the same long list.
@@ -74,10 +75,56 @@ pub struct ShortCommit {
     /// The last entry that the leader has applied.
     pub log_id: LogId,
     /// The next round, without its lists of groups and batches.
+    #[serde(with = "RoundWithoutLists")]
     pub next: Round,
     norm_squared: f64,
     main_group: Option<GroupId>,
     size: StepSize,
+}
+
+/// How a [`ShortCommit`] sends its round. Even an empty list would take a byte.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Round")]
+struct RoundWithoutLists {
+    restore: RestoreId,
+    generation: Generation,
+    connected_in: Generation,
+    step: Step,
+    #[serde(skip)]
+    participants: GroupSet,
+    #[serde(skip)]
+    groups: GroupSet,
+    stand_ins: Vec<StandIn>,
+    shared_out: Vec<Part>,
+    #[serde(skip)]
+    absences: Vec<u64>,
+    #[serde(skip)]
+    skips: Vec<u64>,
+    made_up: Vec<Part>,
+    retry: u32,
+    checks: Vec<(Part, GroupId)>,
+    control: Option<u32>,
+    is_only_for_checks: bool,
+    loading: bool,
+    unused_steps: i64,
+    rewound_to: Option<Step>,
+    #[serde(skip)]
+    dealt: Vec<DealtBatch>,
+    sum: SumHandling,
+    failed_disks: FailedDisks,
+    has_lacked_disk: bool,
+    uses_backend: bool,
+    #[serde(skip)]
+    zones: Zones,
+    earlier_zones: Option<Zones>,
+    sums_retired: Step,
+    sought_sum: Option<(Step, Generation)>,
+    is_compared: bool,
+    owed: Option<Owed>,
+    next_generation: Generation,
+    has_standbys: bool,
+    is_awaited: bool,
+    transfer: Option<Transfer>,
 }
 
 impl ShortCommit {
@@ -89,7 +136,7 @@ impl ShortCommit {
             absences: Vec::new(),
             skips: Vec::new(),
             dealt: Vec::new(),
-            zones: Default::default(),
+            zones: Zones::default(),
             ..round.clone()
         };
         let StepRecord { norm_squared, main_group, size, .. } = *record;
