@@ -36,6 +36,16 @@ A keeper now releases its sender when it is ready to vote, and tells the leader 
 
 The first version kept the old test of whether a stripe "has a second copy". The keeper's copy passed for that, although it is often on the sender's machine. So the slow disk was never waited for, never lost its stripe, and skipped seven files in ten, and the durable step moved only with checkpoints.
 
+## The coordinators' disks
+
+A follower's slow disk delays nothing, but the leader's blocks its only thread. Syncs of 80 ms there left 77% of the pace for good.
+
+| Option | Result |
+|---|---|
+| The leader syncs on another thread, and commits by its followers alone | Not built. Every rule of the rejoin gate assumes that a write is durable before any later effect. |
+| Use the stalls that replicas already exchange | Not built. Those are maxima, and a leader stalls on its own work too, so the lead would go round on a busy machine. |
+| **Compare the median of nine syncs, and hand over** | Chosen. Only a leader with a slow disk sends anything. The price doubles with each hand-over, in case something else keeps giving it the lead. |
+
 ## Results
 
 With PyTorch on four groups, steps of 1.25 s and paced disks, a commit waited 15 ms with sound disks and 18 ms with one sync of 250 ms. That is one run on a crowded machine. Three kills of all processes just after a commit redid no step.

@@ -218,3 +218,22 @@ fn a_slow_host_that_also_delays_the_rest_of_the_step_does_not_raise_its_own_limi
     world.inflict(Fault::Slow(node, 3), FOR_GOOD);
     assert_eq!(world.run_until(MINUTE / 4, |it| holder(it, "g1r0") != node), Ok(true));
 }
+
+#[test]
+fn a_leader_with_a_slow_disk_makes_way_unless_it_is_needed_for_the_majority() {
+    for slow_followers in [0, 1, 2] {
+        let ms = Duration::from_millis;
+        let shape = Shape { compute_time: ms(200), sync_time: ms(2), ..Shape::plain(4, 1) };
+        let mut world = at_step(shape, 0, 12);
+        let leader = world.leader().unwrap();
+        let followers = world.coordinator_nodes().filter(|&it| it != leader);
+        for node in followers.take(slow_followers).chain([leader]) {
+            world.inflict(Fault::Slow(node, 60), FOR_GOOD);
+        }
+        let elections = world.counts().elections;
+        assert_eq!(watch(&mut world, MINUTE).evictions, 0);
+        let has_moved = slow_followers == 0;
+        assert_eq!(world.leader() != Some(leader), has_moved, "{slow_followers}");
+        assert_eq!(world.counts().elections, elections + u64::from(has_moved));
+    }
+}

@@ -170,6 +170,10 @@ impl World {
                     self.coordinator_mut(node).effects.push_front(effect);
                     self.processes[node.0].is_syncing = true;
                     let delay = self.rng.up_to(self.shape.sync_time * self.slowdown(node));
+                    self.coordinator_mut(node)
+                        .machine
+                        .iter_mut()
+                        .for_each(|it| it.note_sync(delay));
                     return self.after(delay, node, Local::Synced);
                 }
                 Effect::Applied(applied) => {

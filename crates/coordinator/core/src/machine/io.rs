@@ -33,6 +33,15 @@ pub enum ReplicaMessage {
     Consensus(Message),
     /// This many connections have told the sender that they hear no leader.
     Leaderless(u32),
+    /// From a leader whose disk is slow: could the receiver lead in its place?
+    SlowDisk {
+        /// How long the leader's syncs usually take.
+        sync: Duration,
+        /// How many hosts and relays are connected to it.
+        links: usize,
+    },
+    /// Answers that: the sender's disk is much faster, and as many hosts reach it.
+    FasterDisk,
 }
 
 /// An input to a coordinator.

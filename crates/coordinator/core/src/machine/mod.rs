@@ -7,6 +7,7 @@ mod ending_age;
 mod io;
 mod links;
 mod replicated;
+mod slow_disk;
 #[cfg(test)]
 mod tests;
 
@@ -18,14 +19,14 @@ use spareline_protocol::{
     Request, RunId, Step, Timeouts, Up,
 };
 
-use self::{ending_age::EndingAge, links::HostLinks};
+use self::{ending_age::EndingAge, links::HostLinks, slow_disk::SlowDisk};
 pub use self::{
     io::*,
     replicated::{Applied, ReplicatedState, Snapshotter, StampedEntry, logged_store},
 };
 use crate::{
     leader::{Action, Leader, Room},
-    run_state::{CatalogEntry, Entry, ProcessStart, RunState},
+    run_state::{CatalogEntry, Entry, Phase, ProcessStart, RunState},
 };
 
 /// How often a follower tells the leader about the hosts that hear no leader.
@@ -65,6 +66,7 @@ pub struct Coordinator {
     leaderless_check_at: Now,
     /// The step and the term in which it last handed over for the sake of a few hosts.
     gave_way_in: Option<(Step, u64)>,
+    slow_disk: SlowDisk,
     room: Room,
     effects: Vec<Effect>,
 }
@@ -87,6 +89,7 @@ impl Coordinator {
             links: HostLinks::default(),
             leaderless_check_at: Now::ZERO,
             gave_way_in: None,
+            slow_disk: SlowDisk::default(),
             room: Room::default(),
             effects: Vec::new(),
         }
@@ -128,6 +131,11 @@ impl Coordinator {
         self.leader().is_some_and(Leader::has_last_vote)
     }
 
+    /// Call this after each [`Effect::Persist`], with the time that it has taken.
+    pub fn note_sync(&mut self, took: Duration) {
+        self.slow_disk.note_sync(took, self.leadership.is_some());
+    }
+
     /// Takes one event, and returns the effects to carry out, in order.
     pub fn handle(&mut self, now: Now, event: Event) -> Vec<Effect> {
         if let Some((leader, _)) = self.leading() {
@@ -149,6 +157,17 @@ impl Coordinator {
             }
             Event::FromReplica(from, ReplicaMessage::Leaderless(count)) => {
                 self.on_leaderless(now, from, count)
+            }
+            Event::FromReplica(from, ReplicaMessage::SlowDisk { sync, links }) => {
+                if self.slow_disk.is_faster_than(sync) && self.links.count() >= links {
+                    self.effects.push(Effect::ToReplica(from, ReplicaMessage::FasterDisk));
+                }
+            }
+            Event::FromReplica(from, ReplicaMessage::FasterDisk) => {
+                if self.is_training() && self.slow_disk.on_answer(from, self.config.addresses.len())
+                {
+                    _ = self.replica.hand_over(Some(ReplicaId(from as u32)));
+                }
             }
             Event::ReplicaHungUp(peer) => self.replica.on_hang_up(now, ReplicaId(peer as u32)),
             Event::Command(id, command) => match self.leading() {
@@ -223,6 +242,13 @@ impl Coordinator {
                 ));
             }
         }
+        if self.is_training()
+            && let Some(sync) = self.slow_disk.take_question()
+        {
+            let question = ReplicaMessage::SlowDisk { sync, links: self.links.count() };
+            let followers = self.replica.status().peers.into_iter().map(|it| it.id.0 as usize);
+            self.effects.extend(followers.map(|it| Effect::ToReplica(it, question.clone())));
+        }
         if now >= self.replica.wake_at() {
             self.replica.tick(now);
             self.settle(now);
@@ -233,6 +259,13 @@ impl Coordinator {
         {
             leader.wake(run_state, link_count);
         }
+    }
+
+    /// Whether this coordinator leads a run that commits new steps. A start, a replay or a stop is not
+    /// worth interrupting for a slow disk.
+    fn is_training(&self) -> bool {
+        let run_state = self.run_state().filter(|_| self.leader().is_some());
+        run_state.is_some_and(|it| it.phase() == Phase::Training)
     }
 
     fn on_up(&mut self, now: Now, link: LinkId, up: Up) {

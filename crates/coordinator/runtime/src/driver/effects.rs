@@ -53,7 +53,9 @@ impl Driver {
                     yield_now().await;
                     let began = std::time::Instant::now();
                     instance.disk.persist(&write)?;
-                    self.recorder.durations.note_log_sync(began.elapsed().as_secs_f64());
+                    let took = began.elapsed();
+                    self.recorder.durations.note_log_sync(took.as_secs_f64());
+                    self.instance.iter_mut().for_each(|it| it.coordinator.note_sync(took));
                 }
                 (Effect::Applied(applied), _) => instance.snapshots.follow(applied).await,
                 (Effect::ToReplica(peer, message), _) => {
