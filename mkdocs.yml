@@ -60,6 +60,7 @@ nav:
   - Reference:
       - docs/GUARANTEES.md
       - docs/CONFIGURATION.md
+      - docs/METRICS.md
       - docs/ERRORS.md
       - docs/API.md
       - docs/BENCHMARKS.md

@@ -124,6 +124,20 @@ impl Milestone {
         Self::Synced,
         Self::Committed,
     ];
+
+    /// What users are told has ended there.
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Updated => "previous update",
+            Self::Loaded => "batch loaded",
+            Self::Computed => "pass",
+            Self::Checked => "checks",
+            Self::Exchanged => "exchange",
+            Self::Voted => "vote",
+            Self::Synced => "sum on disk",
+            Self::Committed => "commit heard",
+        }
+    }
 }
 
 /// Whole microseconds, so that votes stay small. It stops at 71 minutes.

@@ -42,6 +42,7 @@ from spareline.training.meeting import Meeting
 from spareline.training.metrics import Metrics
 from spareline.training.position import Pass, Position
 from spareline.training.shared_evaluation import EvaluateShare, SharedEvaluation
+from spareline.training.spans import span
 from spareline.training.takeover import Takeover
 from spareline.training.trainer import Trainer
 from spareline.training.update import Commit
@@ -319,7 +320,7 @@ class Loop:
         check_time = CheckTime(self.link.host, self.trainer.state.device)
         feed.later_loads.refuse_edits()
         for_stream = feed.floats_for_stream()
-        with checks.halting():
+        with checks.halting(), span("checks"):
             result = self.trainer.finish(metrics, for_stream, checks.may_ask_again)
             check_time.mark()
             try:
@@ -388,7 +389,8 @@ class Loop:
             while True:
                 if check is not None:
                     check()
-                task = self._waiting or host.next_task(check)
+                with span("wait"):
+                    task = self._waiting or host.next_task(check)
                 if isinstance(task, Task.End):
                     self.follow_up.report()
                     self._leave_unless_finished(task)
@@ -401,7 +403,8 @@ class Loop:
                     return task
 
     def _carry_out(self, task: Task) -> None:
-        done = self._apply(task) if isinstance(task, Task.Apply) else self._do(task)
+        with span(type(task).__name__.lower()):
+            done = self._apply(task) if isinstance(task, Task.Apply) else self._do(task)
         self.link.host.answer(done)
         if isinstance(task, Task.Exchange) and isinstance(done, Done.Exchanged):
             self.trainer.prepare_update(task, done)

@@ -21,6 +21,9 @@ pub struct Args {
     /// A host that gets a slot builds its model for this long
     #[arg(long, default_value_t = 0)]
     pub warm_up_ms: u64,
+    /// A sync of the gradient log takes from half of this to all of it, and ends after the vote
+    #[arg(long, default_value_t = 0)]
+    pub sync_ms: u64,
     /// The rate at which a coordinator can send to hosts
     #[arg(long, default_value_t = 25)]
     pub gbit: u64,
@@ -47,7 +50,12 @@ pub struct Args {
 impl Args {
     pub fn pace(&self) -> Pace {
         let ms = Duration::from_millis;
-        Pace { ranks: self.ranks, compute: ms(self.compute_ms), warm_up: ms(self.warm_up_ms) }
+        Pace {
+            ranks: self.ranks,
+            compute: ms(self.compute_ms),
+            warm_up: ms(self.warm_up_ms),
+            sync: ms(self.sync_ms),
+        }
     }
 
     pub fn domain_slots(&self) -> u32 {

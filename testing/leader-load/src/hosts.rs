@@ -152,8 +152,14 @@ impl World {
             false => self.links[link].section.filter(self.now, me, request),
         };
         let Some(request) = request else { return };
-        let is_urgent =
-            matches!(request, Request::Hello(_) | Request::Sums(SumReport::Inventory { .. }));
+        // As in a real lead, a sync that no vote will take along lingers only briefly.
+        let is_late_sum = matches!(request, Request::Sums(SumReport::Written { .. }))
+            && self.links[link]
+                .ballot_box
+                .as_ref()
+                .is_some_and(|it| it.1.has_voted_in(&host.script.round));
+        let is_urgent = is_late_sum
+            || matches!(request, Request::Hello(_) | Request::Sums(SumReport::Inventory { .. }));
         let vote = if let Request::Vote(vote) = request { Some(vote) } else { None };
         self.links[link].batch.push((me, request));
         if is_urgent && !std::mem::replace(&mut self.links[link].flush_is_due, true) {

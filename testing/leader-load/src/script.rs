@@ -23,6 +23,8 @@ pub struct Pace {
     pub compute: Duration,
     /// A host that gets a slot builds its model for this long.
     pub warm_up: Duration,
+    /// The longest sync of a stripe, or zero if each ends before its host's vote.
+    pub sync: Duration,
 }
 
 /// Work that a host has begun.
@@ -271,6 +273,13 @@ impl Script {
                     SumHandling::StoreBehind => {
                         turn.timers.push((self.pace.compute / 6, Timer::Written(file)))
                     }
+                    SumHandling::StoreFirstCopy if !self.pace.sync.is_zero() => {
+                        let luck = mix(mix(step.0, slot.group.0.into()), rank.0.into()) % 500;
+                        let own = self.pace.sync * (500 + luck as u32) / 1000;
+                        let takes =
+                            if rank == slot.rank { own } else { own + self.pace.compute / 6 };
+                        turn.timers.push((takes, Timer::Written(file)))
+                    }
                     _ => self.on_timer(turn, Timer::Written(file)),
                 }
             }
@@ -282,7 +291,7 @@ impl Script {
             norm_squared: 1.0,
             summary: self.has_batch(slot).then(|| Self::summary(slot)),
             loss: Some(2.0),
-            times: [(spareline_protocol::StepPhase::Pass, self.pace.compute)].into_iter().collect(),
+            times: [(StepPhase::Pass, self.pace.compute)].into_iter().collect(),
             waited: None,
             stop_asked_in: None,
             has_transferred: false,

@@ -223,3 +223,29 @@ impl Metrics {
         self.0.register(name, help, family);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::RunSpec;
+
+    use super::*;
+    use crate::{rig::Rig, status::PhaseTime};
+
+    #[test]
+    fn the_manual_lists_every_metric() {
+        let status = Status {
+            current: true,
+            loss: Some(1.0),
+            step_s: Some(1.0),
+            since_commit_s: Some(1.0),
+            phases: vec![PhaseTime { phase: "pass".into(), mean_s: 1.0, slowest_s: 1.0 }],
+            ..Status::default()
+        };
+        let text = render(&status, &Rig::new(RunSpec::default(), 1.0).snapshot());
+        let of = |line: &str| Some(line.strip_prefix("# HELP ")?.split_once(' ')?.0.to_owned());
+        let manual = include_str!("../../../../docs/METRICS.md");
+        let is_listed = |name: &String| manual.contains(&format!("`{name}`"));
+        let missing = Vec::from_iter(text.lines().filter_map(of).filter(|it| !is_listed(it)));
+        assert!(missing.is_empty(), "docs/METRICS.md lacks {missing:?}\n{text}");
+    }
+}

@@ -5,6 +5,7 @@ import { byId, capitalized, clock, count, counted, duration, html, slotName } fr
 import { drawIncidents } from "./incidents.js";
 import { drawMachines } from "./machines.js";
 import { chosenGroup, drawMap } from "./map.js";
+import { drawProfile } from "./profile.js";
 
 const POLL_MS = 1000;
 const TIMEOUT_MS = 5000;
@@ -126,6 +127,7 @@ function draw(status, timeline) {
   drawResyncs(status);
   drawPlan(status);
   drawMachines(status);
+  drawProfile(status);
   drawMap(status);
   drawIncidents(timeline);
   drawChart(byId("chart"), timeline[byId("range").value], timeline);

@@ -34,8 +34,7 @@ impl Sections {
         ip: IpAddr,
         pool_config: &PoolConfig,
     ) -> Result<Vec<(u32, Running)>> {
-        let pace =
-            Pace { ranks: share.shape.ranks, compute: share.compute, warm_up: Duration::ZERO };
+        let pace = Pace { ranks: share.shape.ranks, compute: share.compute, ..Pace::default() };
         let lead = |hosts: &[u32]| HostConfig {
             delay: START_GAP_PER_HOST * hosts[0],
             ..config_of(hosts[0], share, ip)

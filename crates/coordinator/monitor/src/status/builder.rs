@@ -14,7 +14,7 @@ use super::{
     Status, Stopping, TierStatus,
     hosts::{count_hosts, overdue_step},
     machines::{phase_times, rank_machines},
-    profile::profile,
+    profile::{Profile, STEPS_ON_PAGE, profile},
 };
 use crate::timeline::Timeline;
 
@@ -98,9 +98,14 @@ impl StatusBuilder<'_> {
                 rank_machines(&mut status, run_state, leader);
                 status.phases = leader.map(|it| phase_times(it.timings())).unwrap_or_default();
             }
-            if let (Detail::Profile(steps), Some(leader)) = (detail, leader) {
-                status.profile = profile(run_state, leader.timings(), steps as usize);
-            }
+            let profile = |steps| profile(run_state, leader?.timings(), steps);
+            status.profile = match detail {
+                Detail::Profile(steps) => profile(steps as usize),
+                Detail::Overview(_) => {
+                    profile(STEPS_ON_PAGE).map(|it| Profile { each_step: Vec::new(), ..it })
+                }
+                _ => None,
+            };
             status.checkpoints.is_store_outdated |=
                 spec.store.is_some() && leader.is_some_and(|it| it.has_unlogged_loss(run_state));
             status.checkpoints.is_confirming_store =

@@ -11,7 +11,7 @@ pub use spareline_coordinator_core::run_state::{Cordon, CordonedBy};
 use spareline_protocol::{Generation, GroupId, Origin, PlanEvent, RunEnd, Slot, Step, StepPhase};
 use strum::{Display, IntoStaticStr, VariantArray};
 
-pub use self::profile::{Laggard, PhaseProfile, Profile, Reached, TimeUse, Timetable};
+pub use self::profile::{Laggard, PhaseProfile, Profile, Reached, StepProfile, TimeUse, Timetable};
 
 /// One coordinator's view of the run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -113,7 +113,8 @@ pub struct Status {
     pub cordons: Vec<Cordon>,
     /// How long each phase of a step has last taken.
     pub phases: Vec<PhaseTime>,
-    /// Where the time of the latest steps went. Only a leader has it, and only at [`Detail::Profile`].
+    /// Where the time of the latest steps went. Only a leader has it, and only at [`Detail::Profile`] and,
+    /// without the single steps, at [`Detail::Overview`].
     pub profile: Option<Profile>,
     /// The batches that were skipped.
     pub skipped: Skipped,

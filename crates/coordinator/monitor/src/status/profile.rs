@@ -7,9 +7,10 @@ use spareline_coordinator_core::{
     leader::{StepSummary, StepTimings},
     run_state::RunState,
 };
-use spareline_protocol::{Milestone, Slot, Step, StepPhase};
+use spareline_protocol::{DomainId, Milestone, Slot, Step, StepPhase};
 
 const LAGGARDS_MAX: usize = 5;
+pub(super) const STEPS_ON_PAGE: usize = 20;
 
 /// The latest steps of a run. A step's time counts from the commit of the one before.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,6 +33,21 @@ pub struct Profile {
     pub phases: Vec<PhaseProfile>,
     /// The hosts that were most often last, with the costliest first.
     pub last: Vec<Laggard>,
+    /// Each of the steps, oldest first.
+    pub each_step: Vec<StepProfile>,
+}
+
+/// One step of a [`Profile`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StepProfile {
+    /// The step.
+    pub step: Step,
+    /// When it began, from the start of the profile's first step.
+    pub began_s: f64,
+    /// Its figures.
+    pub times: Timetable,
+    /// The host that has delayed it most.
+    pub last: Option<Laggard>,
 }
 
 /// When the workers reached each milestone of a step.
@@ -110,6 +126,13 @@ pub(super) fn profile(
         let mean_s = mean_s(&steps, |it| it.mean.get(phase));
         Some(PhaseProfile { phase, mean_s, longest_s: longest.as_secs_f64(), longest_in: slot })
     };
+    let machines = run_state.assignments().machine_names();
+    let one = |&it: &&StepSummary| StepProfile {
+        step: it.step,
+        began_s: it.began_at.saturating_sub(steps[0].began_at).as_secs_f64(),
+        times: timetable(&[it]),
+        last: laggards(run_state, &machines, &[it]).pop(),
+    };
     Some(Profile {
         first_step: steps[0].step,
         steps: steps.len(),
@@ -119,7 +142,8 @@ pub(super) fn profile(
         slowest: timetable(&[slowest]),
         uses: uses(&steps),
         phases: StepPhase::ALL.into_iter().filter_map(phase).collect(),
-        last: laggards(run_state, &steps),
+        last: laggards(run_state, &machines, &steps),
+        each_step: steps.iter().map(one).collect(),
     })
 }
 
@@ -187,7 +211,11 @@ fn uses(steps: &[&StepSummary]) -> Vec<TimeUse> {
     uses.map(entry).into()
 }
 
-fn laggards(run_state: &RunState, steps: &[&StepSummary]) -> Vec<Laggard> {
+fn laggards(
+    run_state: &RunState,
+    machines: &[(DomainId, &str)],
+    steps: &[&StepSummary],
+) -> Vec<Laggard> {
     let mut totals = BTreeMap::<_, (usize, Duration)>::new();
     for delay in steps.iter().filter_map(|it| it.last) {
         let (steps, cost) = totals.entry((delay.host, delay.phase)).or_default();
@@ -195,10 +223,8 @@ fn laggards(run_state: &RunState, steps: &[&StepSummary]) -> Vec<Laggard> {
     }
     let mut totals = Vec::from_iter(totals);
     totals.sort_by_key(|it| std::cmp::Reverse(it.1.1));
-    let (assignments, machines) =
-        (run_state.assignments(), run_state.assignments().machine_names());
     let laggard = |((host, phase), (steps, cost)): (_, (_, Duration))| {
-        let record = assignments.host(host);
+        let record = run_state.assignments().host(host);
         let machine = machines[record.machine.index()].1.into();
         Laggard { host: record.name.clone(), machine, phase, steps, cost_s: cost.as_secs_f64() }
     };

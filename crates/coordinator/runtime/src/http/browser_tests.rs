@@ -132,6 +132,19 @@ async fn the_page_tells_the_snapshot_of_a_large_run() {
     status.plan_events =
         (701..).map(Step).zip(kinds).map(|(step, kind)| PlanEvent { step, kind }).collect();
     (status.updates, status.checkpoints.pinned) = (status.step.0 - 201, vec![Step(500)]);
+    let times = serde_json::json!({"step_s": 5, "milestones": [
+        {"milestone": "computed", "half_s": 4.2, "p90_s": 4.3, "last_s": 4.9},
+    ]});
+    let profile = serde_json::json!({
+        "first_step": 1, "steps": 20, "workers": 2944, "slowest_step": 3, "typical": times, "slowest": times,
+        "phases": [], "each_step": [],
+        "uses": [
+            {"kind": "computing", "what": "the pass", "mean_s": 4.2},
+            {"kind": "waiting", "what": "slower groups", "mean_s": 0.8},
+        ],
+        "last": [{"host": "h7", "machine": "m0", "phase": "load", "steps": 10, "cost_s": 6}],
+    });
+    status.profile = serde_json::from_value(profile).unwrap();
     let snapshot = rig.snapshot();
     let router = super::files()
         .route("/overview", get(async move || Json(status)))
@@ -151,6 +164,9 @@ async fn the_page_tells_the_snapshot_of_a_large_run() {
         "<polyline class=\"loss\"",
         "<strong>m201</strong>",
         "1 eviction",
+        "<td>pass</td><td>4200.0 ms</td><td>4300.0 ms</td><td>4900.0 ms</td>",
+        "<td>waiting: slower groups</td><td>800.0 ms</td><td>16.0%</td>",
+        "h7 was last in 10 of 20 steps, by 600.0 ms in load",
         "&lt;b&gt;kestrel&lt;/b&gt;",
     ] {
         assert!(page.contains(expected), "the page lacks {expected:?}");

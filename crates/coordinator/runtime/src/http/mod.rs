@@ -43,7 +43,7 @@ const DRIVER_TIMEOUT: Duration = Duration::from_secs(3);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 
 const SCRIPT: &str = "text/javascript";
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("../../page/index.html")),
     ("/style.css", "text/css", include_str!("../../page/style.css")),
     ("/main.js", SCRIPT, include_str!("../../page/main.js")),
@@ -52,6 +52,7 @@ const FILES: [(&str, &str, &str); 8] = [
     ("/incidents.js", SCRIPT, include_str!("../../page/incidents.js")),
     ("/machines.js", SCRIPT, include_str!("../../page/machines.js")),
     ("/map.js", SCRIPT, include_str!("../../page/map.js")),
+    ("/profile.js", SCRIPT, include_str!("../../page/profile.js")),
 ];
 
 type HttpResult<T> = Result<T, (StatusCode, String)>;

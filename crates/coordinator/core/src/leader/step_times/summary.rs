@@ -27,6 +27,8 @@ pub(super) struct Ended {
 pub struct StepSummary {
     /// The step.
     pub step: Step,
+    /// When it began, on the leader's clock.
+    pub began_at: Now,
     /// From the previous commit to this one.
     pub took: Duration,
     /// How many hosts voted.
@@ -48,6 +50,7 @@ impl StepSummary {
         let voted_at = votes.completed_at.unwrap_or(ended.proposed_at);
         let mut summary = Self {
             step: ended.step,
+            began_at: ended.began_at,
             took: ended.committed_at.saturating_sub(ended.began_at),
             hosts: votes.sections().map(|it| it.ranks).sum(),
             finishes: Default::default(),

@@ -1,8 +1,14 @@
 //! `spareline profile`: where the time of the latest steps went.
 
-use std::io::{self, Write};
+mod trace;
 
-use anyhow::bail;
+use std::{
+    fs,
+    io::{self, Write},
+    path::PathBuf,
+};
+
+use anyhow::{Context, bail};
 use spareline_coordinator::status::{Detail, Profile, Timetable};
 use spareline_protocol::{Milestone, Refusal, StepPhase};
 
@@ -23,6 +29,9 @@ pub struct Args {
     /// Print JSON, with times in seconds
     #[arg(long)]
     json: bool,
+    /// Also write the steps to this file, as a trace that Perfetto opens
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
@@ -35,6 +44,10 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             "try again once the run trains; `spareline status` shows what it is doing",
         ));
     };
+    if let Some(path) = &args.trace {
+        fs::write(path, trace::of(&profile.each_step).to_string())
+            .with_context(|| format!("cannot write the trace to {}", path.display()))?;
+    }
     let text = if args.json { serde_json::to_string(&profile)? } else { render(&profile) };
     writeln!(io::stdout().lock(), "{text}")?;
     Ok(Exit::Success)
@@ -63,19 +76,9 @@ fn milestones(profile: &Profile) -> Vec<String> {
             let row = table.milestones.iter().find(|it| it.milestone == milestone)?;
             Some([row.half_s, row.p90_s, row.last_s].map(ms))
         };
-        let name = match milestone {
-            Milestone::Updated => "previous update",
-            Milestone::Loaded => "batch loaded",
-            Milestone::Computed => "pass",
-            Milestone::Checked => "checks",
-            Milestone::Exchanged => "exchange",
-            Milestone::Voted => "vote",
-            Milestone::Synced => "sum on disk",
-            Milestone::Committed => "commit heard",
-        };
         let ([a, b, c], [d, e, f]) =
             (cells(&profile.typical)?, cells(&profile.slowest).unwrap_or_default());
-        Some([name.into(), a, b, c, d, e, f])
+        Some([milestone.label().into(), a, b, c, d, e, f])
     };
     let head = ["FINISHED BY", "HALF", "90%", "LAST", "SLOWEST STEP: HALF", "90%", "LAST"];
     table::lines(head, Milestone::ALL.into_iter().filter_map(row))
@@ -129,7 +132,7 @@ mod tests {
             ]})
         };
         let profile = json!({
-            "first_step": 7, "steps": 20, "workers": 48, "slowest_step": 9,
+            "first_step": 7, "steps": 20, "workers": 48, "slowest_step": 9, "each_step": [],
             "typical": table(1.25), "slowest": table(1.5),
             "uses": [
                 {"kind": "computing", "what": "the pass", "mean_s": 1.0},

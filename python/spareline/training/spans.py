@@ -1,0 +1,12 @@
+"""Names Spareline's work inside `run.step` in the traces of PyTorch's profiler."""
+
+from contextlib import AbstractContextManager, nullcontext
+
+from torch.profiler import record_function
+
+from spareline.torch_compat import is_profiling
+
+
+def span(name: str) -> AbstractContextManager[object]:
+    """A span is an operator, which dispatch modes would see. So there is none without a profiler."""
+    return record_function(f"spareline.{name}") if is_profiling() else nullcontext()
