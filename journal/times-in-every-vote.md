@@ -32,6 +32,10 @@ The leader reads the times after it has announced the commit. The old lateness w
 
 With one coordinator, the leader's own clock showed no time for consensus, since it proposes and applies in one event and syncs afterwards. So the profile takes the coordinators' time as the rest of the workers' wait.
 
+## What it costs the leader
+
+At 48 groups of 512 scripted workers, the leader spent 4.2 s of CPU on eight steps, against 4.1 s before. The last vote was 1.5 ms from the announcement in both, with the leader's work taken as free. That is one run each of a development build, on a crowded machine.
+
 ## What is left
 
 - Under PyTorch nothing names a slow link. An all-to-all ends at the same time on all hosts, so it takes the arrival of each peer's part, which only the simulated exchange reports.

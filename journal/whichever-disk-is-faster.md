@@ -50,6 +50,10 @@ A follower's slow disk delays nothing, but the leader's blocks its only thread. 
 
 With PyTorch on four groups, steps of 1.25 s and paced disks, a commit waited 15 ms with sound disks and 18 ms with one sync of 250 ms. That is one run on a crowded machine. Three kills of all processes just after a commit redid no step.
 
+With one disk that takes 0.4 s for a sync, a PyTorch run with steps of 0.54 s kept 101% of its pace, where it had kept 67 to 71%. With syncs of 80 ms on the leader, the lead moved and the run kept 100%, where it had kept 77%. Each is one run on a crowded machine.
+
+At 48 groups of 512 scripted workers, with syncs of 10 to 20 ms that all end after the votes, the time from the last vote to the announcement rose by 15 ms, from 25 to 40. So the leader adds nothing to the syncs themselves (`spareline-leader-load --free launch --steps 8 --sync-ms 20 steps`, a development build on a crowded machine).
+
 In the simulator, one disk with syncs of 250 ms adds under 5 ms to steps of 1 s and of 50 ms, with and without leads, and the durable step stays within two of the committed one.
 
 **What is left.** A run of two groups has no third disk for the stripe, so with short steps its steps become durable only with checkpoints. A keeper that is a spare does not vote, so its sender still waits for its disk.

@@ -8,5 +8,5 @@ from spareline.torch_compat import is_profiling
 
 
 def span(name: str) -> AbstractContextManager[object]:
-    """A span is an operator, which dispatch modes would see. So there is none without a profiler."""
+    """Dispatch modes would see a span as an operator, so there is none without a profiler."""
     return record_function(f"spareline.{name}") if is_profiling() else nullcontext()
