@@ -68,6 +68,9 @@ class Rendezvous:
 class Tunnel:
     @property
     def port(self) -> int: ...
+    @property
+    def quiet_s(self) -> float: ...
+    def cut(self) -> None: ...
 
 @final
 class Bytes:

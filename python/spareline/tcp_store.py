@@ -8,18 +8,25 @@ import socket
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
+from typing import NamedTuple
 
 import torch.distributed as dist
 
 from spareline import timeouts, torch_compat
-from spareline._native import Peer, Rendezvous
+from spareline._native import Peer, Rendezvous, Tunnel
 from spareline.background import exiting
 
 _RETRY_S = 0.05
 _CLIENTS_MAX = 64
 
+
+class _Client(NamedTuple):
+    store: dist.Store
+    tunnel: Tunnel
+
+
 # A client is kept, because a new one needs an answer from a peer that may be paused.
-_clients: dict[tuple[object, ...], dist.Store] = {}
+_clients: dict[tuple[object, ...], _Client] = {}
 _lock = threading.Lock()
 # A process calls other stores with the credentials of its own.
 _rendezvous: Rendezvous | None = None
@@ -38,7 +45,7 @@ class StoreServer:
         # Each client looks up a name for its log, and a lost answer stops it for 5 s. PyTorch gives
         # that up for the whole process once a lookup has failed.
         with _without_name_servers(), torch_compat.without_cpp_warnings():
-            self.store = _new_client(ip, self.port)
+            self.store = _new_client(ip, self.port).store
 
 
 class HostValues:
@@ -83,10 +90,16 @@ def store_of(
         if len(_clients) > _CLIENTS_MAX:
             del _clients[next(iter(_clients))]
     try:
-        yield client
+        yield client.store
     except dist.DistError:
         forget_store(peer, user)
         raise
+
+
+def tunnel_of(peer: Peer, user: object) -> Tunnel | None:
+    """The way of the client that `store_of` has given to this user, unless that is forgotten."""
+    client = _clients.get(_key(peer, user))
+    return None if client is None else client.tunnel
 
 
 def forget_store(peer: Peer, user: object) -> None:
@@ -122,7 +135,7 @@ def _key(peer: Peer, user: object) -> tuple[object, ...]:
     return peer.ip, peer.trainer_port, peer.incarnation, user
 
 
-def _connect(peer: Peer, is_wanted: Callable[[], bool]) -> dist.Store:
+def _connect(peer: Peer, is_wanted: Callable[[], bool]) -> _Client:
     # A TCPStore would retry by itself, but it logs each attempt and cannot be told to stop.
     while is_wanted() and not exiting.is_set():
         try:
@@ -134,8 +147,8 @@ def _connect(peer: Peer, is_wanted: Callable[[], bool]) -> dist.Store:
     raise dist.DistNetworkError(f"{peer.ip}:{peer.trainer_port} does not answer")
 
 
-def _new_client(ip: str, port: int) -> dist.Store:
+def _new_client(ip: str, port: int) -> _Client:
     tunnel = (_rendezvous or Rendezvous(None, False)).tunnel(ip, port)
     client = dist.TCPStore("127.0.0.1", tunnel.port, timeout=timeouts.STORE_CONNECT)
     client.set_timeout(timeouts.STORE_WAIT)
-    return client
+    return _Client(client, tunnel)

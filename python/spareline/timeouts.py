@@ -8,6 +8,13 @@ from datetime import timedelta
 
 # The exchange between groups
 
+#: One failure may delay a step by this much.
+_PROMISED_S = 30.0
+#: Gloo's connect counts as progress for this long even if it shows none. That leaves the leader its
+#: `reduce_s`, and the redo the time for a usual connect.
+GLOO_CONNECT_S = 0.6 * _PROMISED_S
+#: A transfer's connect is never waited for beyond this. The group can resync in chunks instead.
+TRANSFER_CONNECT_MAX_S = 0.8 * _PROMISED_S
 #: Every survivor sees a peer's death as a broken collective. To report that at once would have them
 #: all evicted, so they first give the leader time to find the culprit.
 VERDICT_S = 10.0
@@ -15,7 +22,8 @@ VERDICT_S = 10.0
 #: this long. Both double after each probe that finds no broken path. A lane's shrink again once a
 #: new communicator has needed less.
 NCCL_CONNECT_S, NCCL_STALL_S = 10.0, 3.0
-#: A lane has fewer ranks than a group, and the whole run waits for it. So it gets less to connect.
+#: A lane has fewer ranks than a group, and the whole run waits for it. So it gets less to connect,
+#: unless its recent connects have been slow.
 LANE_CONNECT_S = 8.0
 #: If the same hosts have just stood still, they get only this, or twice what they needed before.
 LANE_RECONNECT_S = 5.0
@@ -64,7 +72,7 @@ BACKEND_MIN = timedelta(minutes=30)
 NATIVE_COLLECTIVE = timedelta(days=24)
 #: PyTorch cannot interrupt the start of a communicator, but gives it up after this time. All ranks
 #: have met by then, and nobody waits for a start that was aborted.
-NCCL_START = timedelta(minutes=5)
+NCCL_START = GLOO_START = timedelta(minutes=5)
 #: A store whose port is open gets this long to answer.
 STORE_CONNECT = timedelta(seconds=10)
 #: NCCL waits in the store for the slowest rank, which may still be loading weights.

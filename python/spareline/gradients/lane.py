@@ -7,6 +7,7 @@ gets the state over it. Starting one launches nothing on a GPU, so it needs no p
 launches.
 """
 
+import math
 from collections.abc import Callable, Hashable, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -17,13 +18,13 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from spareline._native import Peer, Roster
+from spareline._native import Peer, Roster, Tunnel
 from spareline.background import in_background
 from spareline.gradients.schedule import Schedule
 from spareline.parallel.backends import Backends, with_split_sizes
 from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.connections import identify
-from spareline.tcp_store import forget_departed, forget_store, store_of
+from spareline.tcp_store import forget_departed, forget_store, store_of, tunnel_of
 
 # A name can be used only once, so a communicator that was started in advance is kept until its
 # generation has passed, even if the lane changes meanwhile.
@@ -59,19 +60,20 @@ class Lane:
         self.schedule: Schedule | None = None
         #: The generation of that exchange.
         self.finished_in: int | None = None
+        #: How long NCCL took to connect in a transfer, if that was its first use.
+        self.first_use_s = 0.0
         #: Whether `abort` has been called.
         self.is_aborted = False
         self._is_on_gpu = device.type == "cuda"
         self._may_use_nccl = self._is_on_gpu and backends.uses_nccl
         self._unfinished: list[dist.Work] = []
         self.own_store_user = name, rank
-        self._communicator = None
+        self._store_user, self._communicator = store_user or self.own_store_user, None
         if self.size > 1:
-            store_user = store_user or self.own_store_user
             backends = replace(backends, own_ip=peers[rank].ip)
             gpu = device if self._is_on_gpu else None
             self._communicator = Communicator(
-                name, peers[0], rank, self.size, backends, gpu, store_user=store_user
+                name, peers[0], rank, self.size, backends, gpu, store_user=self._store_user
             )
 
     @classmethod
@@ -93,9 +95,21 @@ class Lane:
         return 0.0 if self._communicator is None else self._communicator.connected_in_s
 
     @property
+    def is_connecting(self) -> bool:
+        return self._communicator is not None and self._communicator.is_connecting
+
+    @property
     def is_connected(self) -> bool:
         communicator = self._communicator
         return communicator is None or not (communicator.is_connecting or communicator.failure)
+
+    @property
+    def connect_quiet_s(self) -> float:
+        """The time since Gloo's connect went on to another peer, for which it asks the store.
+
+        It is infinite unless the hosts have met and Gloo is still connecting.
+        """
+        return math.inf if (tunnel := self._tunnel_of_connect()) is None else tunnel.quiet_s
 
     @property
     def is_on_stream(self) -> bool:
@@ -173,8 +187,17 @@ class Lane:
         """It does not wait for the backend, because aborting NCCL can take a second."""
         self.is_aborted = True
         if self._communicator is not None:
+            tunnel = self._tunnel_of_connect()
             self._communicator.abort(reason, wait=False)
             forget_store(self.peers[0], self.own_store_user)
+            # Gloo would go on from peer to peer, and slow down the connect that replaces this one.
+            if tunnel is not None:
+                tunnel.cut()
+
+    def _tunnel_of_connect(self) -> Tunnel | None:
+        """NCCL's start is left to finish. The ranks that it lost would keep their GPU memory."""
+        is_under_way = self.is_connecting and self.has_met and not self._may_use_nccl
+        return tunnel_of(self.peers[0], self._store_user) if is_under_way else None
 
     def _launch(
         self, method: Callable[[Any], Any], arguments: tuple[object, ...], options: Any

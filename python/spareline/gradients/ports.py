@@ -46,6 +46,8 @@ _UNKNOWN = -1.0
 
 # Each host has two partners in these, even if one turn is its bye.
 _TURNS = 3
+# A connect that hangs is redone only late, so its hosts go on to test further paths.
+_TESTS_OF_A_CONNECT = 3
 # A path is slow if another is this many times as fast.
 _SLOW_FACTOR = 8
 # Messages double in size, so that one test suits every rate.
@@ -156,7 +158,7 @@ class PortWatch:
         limit_s = usual_s + timeouts.PORT_LATE_S + min(usual_s / 2, timeouts.PORT_LATE_S)
         # A lane that does not even connect is not just slow.
         if not (lane.has_met if _is_nccl(lane) else lane.is_connected):
-            return now > round.confirmed_at + timeouts.PORT_LATE_S
+            return now > round.confirmed_at + timeouts.PORT_LATE_S and not _is_getting_on(lane)
         if not _is_nccl(lane):
             return now > round.confirmed_at + limit_s
         if self._given_up == _attempt(round):
@@ -186,13 +188,19 @@ class PortWatch:
                     if is_nccl and not lane.is_aborted:
                         # An exchange that was only interrupted is about to finish.
                         exiting.wait(timeouts.PORT_TEST_S / 2)
-                    board.gather(0)
+                    # Paths look dead while a large lane connects, which floods machines and stores.
+                    while any(board.gather(_is_getting_on(lane))):
+                        exiting.wait(timeouts.PORT_LATE_S)
                     self._testing = round
                     in_background("port test", partial(self._accompany, round, meter.paths))
                     if is_nccl:
                         round.give_up("it is late, so its hosts test their ports")
-                    is_idle = not all(board.gather(lane.is_connected or is_nccl))
-                    ends = self._own_bad_paths(round, name, board, meter, is_idle=is_idle)
+                    for nth in range(min(_TESTS_OF_A_CONNECT, -(-(lane.size - 1) // _TURNS))):
+                        is_idle = not all(board.gather(lane.is_connected or is_nccl))
+                        test = f"{name}/{nth}", round.roster.round[1] + nth
+                        ends = self._own_bad_paths(round, *test, board, meter, is_idle=is_idle)
+                        if ends or not is_idle:
+                            break
                 if ends:
                     self._blame_self(round, ends)
         finally:
@@ -226,11 +234,18 @@ class PortWatch:
         paths.close()
 
     def _own_bad_paths(
-        self, round: Round, name: str, board: "_Board", meter: "_Meter", *, is_idle: bool
+        self,
+        round: Round,
+        name: str,
+        series: int,
+        board: "_Board",
+        meter: "_Meter",
+        *,
+        is_idle: bool,
     ) -> list[Peer]:
         """The other ends of this host's bad paths, if it is at fault."""
         lane, is_given_up = round.lane, _is_nccl(round.lane)
-        rates, inner, peers = self._measure(round, name, board, meter)
+        rates, inner, peers = self._measure(round, name, series, board, meter)
         bad = dead_paths(rates, lane.size, inner) if is_idle else {}
         if not bad and self._given_up != _attempt(round):
             bad = slow_paths(rates, lane.size, self._ample_rate, inner)
@@ -238,7 +253,7 @@ class PortWatch:
                 # The exchange queues at the narrowest port, which then looks far slower than it is.
                 is_given_up = True
                 round.give_up("a port looks slow, so its hosts test it alone")
-                rates, inner, peers = self._measure(round, f"{name}/again", board, meter)
+                rates, inner, peers = self._measure(round, f"{name}/again", series, board, meter)
                 bad = slow_paths(rates, lane.size, self._ample_rate, inner)
             if bad or is_given_up:
                 self._given_up = _attempt(round)
@@ -255,7 +270,7 @@ class PortWatch:
         return [peers[end] for end in bad.get(lane.rank, [])]
 
     def _measure(
-        self, round: Round, name: str, board: "_Board", meter: "_Meter"
+        self, round: Round, name: str, series: int, board: "_Board", meter: "_Meter"
     ) -> tuple[dict[Pair, float], set[Pair], list[Peer]]:
         """Returns the rates, the paths that stay inside a machine, and the peers.
 
@@ -263,8 +278,8 @@ class PortWatch:
         """
         lane, rank, peers = round.lane, round.lane.rank, list(round.lane.peers)
         inner = {(a, b) for a, b in all_pairs(lane.size) if peers[a].ip == peers[b].ip}
-        # A dead path that this test misses comes up in the test of a later generation.
-        turns = _turns(lane.size, round.roster.round[1], inner)
+        # A dead path that this test misses comes up in a later series.
+        turns = _turns(lane.size, series, inner)
         pairs: list[Lane | None] = []
         for turn in turns:
             ends = next((pair for pair in turn if rank in pair), None)
@@ -478,14 +493,14 @@ def _is_silent(peer: Peer) -> bool:
     return False
 
 
-def _turns(size: int, generation: int, inner: Collection[Pair] = ()) -> list[list[Pair]]:
+def _turns(size: int, series: int, inner: Collection[Pair] = ()) -> list[list[Pair]]:
     """The next few rounds of a round-robin tournament.
 
     If all their paths between machines end on one machine, another path follows. Only that can show
     whether the machine's port is bad, or the others' are.
     """
     count, pairs = size - 1 + size % 2, size // 2
-    starts = [(generation * _TURNS + nth) % count * pairs for nth in range(min(_TURNS, count))]
+    starts = [(series * _TURNS + nth) % count * pairs for nth in range(min(_TURNS, count))]
     turns = [list(islice(all_pairs(size), start, start + pairs)) for start in starts]
     outer = [pair for turn in turns for pair in turn if pair not in inner]
     for machine in _machines_on(outer, inner):
@@ -504,6 +519,11 @@ def _machines_on(paths: list[Pair], inner: Collection[Pair]) -> list[set[int]]:
 
 def _by_rank(ranks: list[int], pairs: list[Pair]) -> dict[int, list[int]]:
     return {rank: [a + b - rank for a, b in pairs if rank in (a, b)] for rank in ranks}
+
+
+def _is_getting_on(lane: Lane) -> bool:
+    """Whether Gloo is connecting, and has lately gone on to another peer."""
+    return lane.connect_quiet_s < timeouts.PORT_LATE_S
 
 
 def _is_nccl(lane: Lane) -> bool:

@@ -35,6 +35,9 @@ from spareline.parallel.communicator import PeerLostError
 from spareline.parallel.connections import identify
 
 _POLL_S = 0.02
+# A new NCCL communicator gets this many times as long to connect as the slowest of the last few.
+_CONNECTS_KEPT, _CONNECT_SLACK = 4, 1.5
+_RECONNECT_SLACK = 1.1
 
 
 class Host(Protocol):
@@ -74,9 +77,9 @@ class Round:
         #: generation has a further step only if each of them has finished the step before.
         self.is_first = lane.finished_in != roster.round[1]
         #: For a new communicator: its longest wait for progress, as a share of the shortest limit.
-        self.strain = 0.0 if lane.is_untried_nccl else None
+        self.strain = lane.first_use_s / timeouts.LANE_CONNECT_S if lane.is_untried_nccl else None
         #: The longest of those waits while it connected.
-        self.connected_in_s = 0.0
+        self.connected_in_s = lane.first_use_s
         # The order of the parameters, reversed, is that of most backward passes.
         zeros = [0] * len(settings.bucketing.buckets)
         self._schedule = lane.schedule or Schedule(zeros, zeros)
@@ -242,8 +245,8 @@ class Rounds:
         self._active: Round | None = None
         self._probe: PathProbe | None = None
         self._patience = 1
-        #: What the latest new communicator that worked has needed to connect.
-        self._connected_in_s = timeouts.LANE_CONNECT_S
+        #: What the latest new communicators that worked have needed to connect.
+        self._connects_s = deque[float](maxlen=_CONNECTS_KEPT)
         #: The hosts among which an exchange has stood still since the last one that finished.
         self._stood_still: str | None = None
         self._ports = PortWatch(settings, host)
@@ -287,12 +290,20 @@ class Rounds:
             return None
         round.confirmed_at = time.monotonic()
         self._ports.follow(round)
+        if round.lane.is_connecting and not round.lane.is_untried_nccl:
+            in_background("connect watch", partial(self._watch_gloos_connect, round))
         return self._activate(round)
 
     def next_lane(self, roster: Roster) -> Lane | None:
         """The lane for this roster's transfer, unless that has been cancelled."""
         self.wait_for(lambda _: self._lanes.following(roster) is not None)
         return self._lanes.following(roster)
+
+    def connect_limit_s(self, lane: Lane) -> float:
+        """How long NCCL may take to start this lane's communicator, or to connect it."""
+        slack = _RECONNECT_SLACK if self._has_stood_still(lane) else _CONNECT_SLACK
+        measured_s = slack * max(self._connects_s, default=0.0)
+        return max(self._patience * self._least_connect_limit_s(lane), measured_s)
 
     def explain_failure(self, round: Round) -> Done:
         """The answer to a round whose lane has failed, unless the leader ends the round first."""
@@ -400,7 +411,7 @@ class Rounds:
             # A path that healed during a probe must not make every later probe longer.
             if former.is_finished and former.strain is not None:
                 self._patience = min(self._patience, max(1, math.ceil(2 * former.strain)))
-                self._connected_in_s = former.connected_in_s
+                self._connects_s.append(former.connected_in_s)
             if former.is_finished:
                 self._stood_still = None
         if probe is not None:
@@ -439,19 +450,31 @@ class Rounds:
                 if round.confirmed_at is not None:
                     self._watch_exchange(round, now - max(moved_at, round.confirmed_at), has_moved)
 
-    def _connect_limit_s(self, lane: Lane) -> float:
+    def _watch_gloos_connect(self, round: Round) -> None:
+        """The leader would take it for a stall, and its redo would begin the same connect again."""
+        lane = round.lane
+        while lane.is_connecting and not (lane.is_aborted or exiting.wait(_POLL_S)):
+            is_early = lane.has_met and time.monotonic() < lane.met_at + timeouts.GLOO_CONNECT_S
+            if round.called_off_at is None and (is_early or lane.connect_quiet_s < 5 * _POLL_S):
+                self.host.count_collective()
+
+    def _has_stood_still(self, lane: Lane) -> bool:
+        return self._stood_still is not None and self._stood_still == identify(lane.peers)
+
+    def _least_connect_limit_s(self, lane: Lane) -> float:
         """A redo after a standstill has used up a part of the time that one failure may cost."""
-        if self._stood_still is None or self._stood_still != identify(lane.peers):
+        if not (self._has_stood_still(lane) and self._connects_s):
             return timeouts.LANE_CONNECT_S
-        needed_s = max(2 * self._connected_in_s, timeouts.LANE_RECONNECT_S)
+        needed_s = max(2 * self._connects_s[-1], timeouts.LANE_RECONNECT_S)
         return min(needed_s, timeouts.LANE_CONNECT_S)
 
     def _watch_exchange(self, round: Round, still_for_s: float, has_moved: bool) -> None:
         """Tells the leader of progress, and has a new communicator probed that makes none."""
         lane, probe, is_connecting = round.lane, self._probe, not round.has_launched_all
         is_new = lane.is_untried_nccl and lane.has_met
-        limit_s = self._connect_limit_s(lane) if is_connecting else timeouts.NCCL_STALL_S
-        is_in_time = still_for_s < self._patience * limit_s
+        limit_s = self._least_connect_limit_s(lane) if is_connecting else timeouts.NCCL_STALL_S
+        allowed_s = self.connect_limit_s(lane) if is_connecting else self._patience * limit_s
+        is_in_time = still_for_s < allowed_s
         if is_new and round.strain is not None:
             round.strain = max(round.strain, still_for_s / limit_s)
             if is_connecting:

@@ -59,11 +59,19 @@ class Received(NamedTuple):
 class Transfer:
     """One host's end of it. Its methods raise `PeerLostError` if it fails or is cancelled."""
 
-    def __init__(self, lane: Lane, receivers: Collection[int], buffer: SumBuffer, host: Host):
+    def __init__(
+        self,
+        lane: Lane,
+        receivers: Collection[int],
+        buffer: SumBuffer,
+        host: Host,
+        connect_limit_s: float = timeouts.LANE_CONNECT_S,
+    ) -> None:
         self._lane, self._buffer, self._host = lane, buffer, host
         self._receivers = sorted(receivers)
         self._senders = [rank for rank in range(lane.size) if rank not in receivers]
         self._is_connecting = True
+        self._connect_limit_s = min(connect_limit_s, timeouts.TRANSFER_CONNECT_MAX_S)
 
     def connect(self) -> None:
         with self._watched():
@@ -138,7 +146,10 @@ class Transfer:
     def _all_to_all(self, into: Tensor, of: Tensor, expected: list[int], sent: list[int]) -> None:
         lane = self._lane
         lane.wait_until_connected()
+        began_at = time.monotonic()
         work = lane.all_to_all(into, of, expected, sent)
+        if self._is_connecting:
+            lane.first_use_s = time.monotonic() - began_at
         self._is_connecting = False
         lane.wait(work)
         wait_for_device(record_event(self._buffer.device), lane.check)
@@ -169,7 +180,7 @@ class Transfer:
         while not (has_ended.wait(_POLL_S) or exiting.is_set()):
             if self._host.cancelled():
                 self._lane.abort("the transfer was cancelled")
-            elif self._is_connecting and time.monotonic() < began_at + timeouts.LANE_CONNECT_S:
+            elif self._is_connecting and time.monotonic() < began_at + self._connect_limit_s:
                 # NCCL connects to each peer at its first use. The leader's deadline follows that.
                 self._host.count_collective()
 

@@ -14,16 +14,18 @@ use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy, copy_buf, sink},
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy, sink},
     net::{TcpListener, TcpStream},
     sync::mpsc,
     task::JoinSet,
     time::timeout,
 };
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use self::{requests::Stream, table::Table};
 use crate::{
@@ -49,6 +51,25 @@ pub struct Tunnel {
     /// The port.
     pub port: u16,
     _user: mpsc::Sender<()>,
+    traffic: Arc<Traffic>,
+}
+
+/// What a tunnel shares with the tasks that serve its clients.
+struct Traffic {
+    answered_at: Mutex<Instant>,
+    cut: CancellationToken,
+}
+
+impl Tunnel {
+    /// The time since the store last answered a client, or since the tunnel was opened.
+    pub fn quiet_for(&self) -> Duration {
+        self.traffic.answered_at.lock().elapsed()
+    }
+
+    /// Makes every request through this tunnel fail, also one that waits for a key.
+    pub fn cut(&self) {
+        self.traffic.cut.cancel();
+    }
 }
 
 impl Rendezvous {
@@ -78,7 +99,9 @@ impl Rendezvous {
         let socket = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         socket.set_nonblocking(true)?;
         let (port, (user, mut users)) = (socket.local_addr()?.port(), mpsc::channel(1));
-        let (this, any_user) = (self.clone(), user.downgrade());
+        let answered_at = Mutex::new(Instant::now());
+        let traffic = Arc::new(Traffic { answered_at, cut: CancellationToken::new() });
+        let (this, any_user, shared) = (self.clone(), user.downgrade(), traffic.clone());
         self.thread.spawn(async move {
             let mut gate = Gate::new(TcpListener::from_std(socket)?, |client| async {
                 let is_own = Ends::of(&client)?.are_in_this_process()?;
@@ -89,10 +112,11 @@ impl Rendezvous {
                     client = gate.accept() => client,
                     _ = users.recv() => return io::Result::Ok(()),
                 };
-                tokio::spawn(this.clone().attend(client, address, any_user.upgrade()));
+                let user = any_user.upgrade();
+                tokio::spawn(this.clone().attend(client, address, shared.clone(), user));
             }
         });
-        Ok(Tunnel { port, _user: user })
+        Ok(Tunnel { port, _user: user, traffic })
     }
 
     async fn admit(self, socket: TcpStream) -> io::Result<Box<dyn Stream>> {
@@ -110,9 +134,11 @@ impl Rendezvous {
         self,
         mut client: TcpStream,
         address: SocketAddr,
+        traffic: Arc<Traffic>,
         _user: Option<mpsc::Sender<()>>,
     ) -> io::Result<u64> {
-        if let Err(error) = self.forward(&mut client, address).await {
+        let forward = self.forward(&mut client, address, &traffic);
+        if let Some(Err(error)) = traffic.cut.run_until_cancelled(forward).await {
             tracing::debug!(%error, %address, "lost a store");
         }
         // Closing would not do, because a forked worker of a loader may have the socket too.
@@ -121,7 +147,12 @@ impl Rendezvous {
         copy(&mut client, &mut sink()).await
     }
 
-    async fn forward(&self, client: &mut TcpStream, address: SocketAddr) -> io::Result<()> {
+    async fn forward(
+        &self,
+        client: &mut TcpStream,
+        address: SocketAddr,
+        traffic: &Traffic,
+    ) -> io::Result<()> {
         let (store, ends) = timeout(HANDSHAKE_TIMEOUT, self.dial(address)).await??;
         client.set_nodelay(true)?;
         let ((mut requests, mut to_client), (answers, mut to_store)) =
@@ -131,7 +162,12 @@ impl Rendezvous {
             let mut answers = BufReader::new(answers);
             answers.fill_buf().await?;
             self.security.check_user(ends).map_err(io::Error::other)?;
-            copy_buf(&mut answers, &mut to_client).await
+            while let answer @ [_, ..] = answers.fill_buf().await? {
+                *traffic.answered_at.lock() = Instant::now();
+                let written = to_client.write(answer).await?;
+                answers.consume(written);
+            }
+            Ok(0)
         };
         tokio::select! {
             ended = copy(&mut requests, &mut to_store) => ended,

@@ -49,6 +49,15 @@ impl Tunnel {
     fn port(&self) -> u16 {
         self.0.port
     }
+
+    #[getter]
+    fn quiet_s(&self) -> f64 {
+        self.0.quiet_for().as_secs_f64()
+    }
+
+    fn cut(&self) {
+        self.0.cut();
+    }
 }
 
 /// Names a user, other than `users`, who has called from loopback at a `sockaddr` in `addresses`.
