@@ -3,7 +3,6 @@
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
-from functools import partial
 from itertools import pairwise
 from pathlib import Path
 
@@ -17,7 +16,7 @@ from torch.utils.hooks import RemovableHandle
 import gradient_edits_script
 import spareline
 from cluster import Cluster
-from spareline import heuristics, torch_compat
+from spareline import heuristics
 from spareline.checks.gradient_edits import EditWatch
 from spareline.gradients import marks
 from trainer_faults import add_warmup_pass, use_stub
@@ -474,9 +473,8 @@ def test_a_gradient_has_its_checksum_when_backward_returns(way: str, device):
         pytest.skip("the fake GPU runs nothing that is compiled")
     model = torch.nn.Linear(2, 2, device=device)
     watch = EditWatch(dict(model.named_parameters()))
-    hook = torch_compat.untraced_hook(lambda _, parameter: watch.note_accumulated(parameter))
     for each in model.parameters():
-        each.register_post_accumulate_grad_hook(partial(hook, 0))
+        each.register_post_accumulate_grad_hook(torch.compiler.disable(watch.note_accumulated))
     watch.marks.begin(bucket_bytes=1 << 20)
     with watch.body(is_first=False):
         with torch._dynamo.config.patch(compiled_autograd=way == "compiled autograd"):

@@ -72,10 +72,12 @@ class LateSwitches:
         if self._depth == 0 and self._calls in self._after_calls:
             self._attributes.set_modes(self._after_calls[self._calls])
 
-    def note_backward(self) -> None:
+    def note_backward(self) -> bool:
+        """Returns whether the pass's later gradients must be noted too."""
         self._at_backward = self._at_backward or self._attributes.modes()
         if self._calls and self._calls not in self._after_calls:
             self._after_calls[self._calls] = self._attributes.modes()
+        return self._calls > 0
 
     def end(self) -> None:
         if self._at_end:

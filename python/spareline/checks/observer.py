@@ -66,7 +66,7 @@ class Observer:
         self._comparison: WarmupComparison | None = None
         #: The latest task with a batch, and whether its first pass is the one in progress.
         self._task: Task.Compute | None = None
-        self._may_repeat = False
+        self._may_repeat = self._may_count_down = False
         gradients.on_backward = self._after_accumulation
         if group is not None:
             group.router.before_sum = probes.edits.begin_sum
@@ -94,13 +94,17 @@ class Observer:
 
     def before_pass(self, step: int, *, is_warmup: bool, has_joined: bool) -> None:
         gradients, may_skip = self._gradients, self._may_repeat and not is_warmup
+        self._may_count_down = may_skip
         bucket_bytes = 4 * gradients.bucketing.bucket_floats
         self._probes.edits.marks.begin(gradients.microbatches, bucket_bytes, may_skip=may_skip)
         self._body.begin_body(None if is_warmup else step, stands_for=step if has_joined else None)
 
     def _after_accumulation(self, parameter: Tensor) -> None:
-        self._body.switches.note_backward()
-        self._probes.edits.note_accumulated(parameter)
+        edits, needs_all = self._probes.edits, self._body.switches.note_backward()
+        edits.note_accumulated(parameter)
+        if self._may_count_down and not needs_all:
+            edits.marks.count_down(self._gradients.countdown, edits.in_hooks)
+        self._may_count_down = False
 
     def after_pass(self, step: int) -> None:
         with self.halting():

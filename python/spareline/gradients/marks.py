@@ -9,17 +9,19 @@ repeated. After that nothing is skipped any more, so a process repeats at most o
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain
-from operator import attrgetter, lt
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from itertools import chain, compress, count
+from operator import add, attrgetter, lt, sub
 
 import torch
 from torch import Tensor
 
 from spareline import _native, torch_compat
+from spareline.gradients.schedule import Countdown
 from spareline.layout import local, local_piece, local_pieces
 from spareline.state import device_digest
-from spareline.tensors import storage_of
+from spareline.tensors import storage_of, to_device
 from spareline.torch_compat import count_writes, gradient_of
 
 # Gradients that are not contiguous are copied for their checksums. This bounds the copies.
@@ -38,6 +40,9 @@ class Marks:
         #: pass before was the same.
         self._history: dict[int | None, tuple[list[int], bool]] = {}
         self._has_been_short = False
+        device = parameters[0].device if parameters else "cpu"
+        #: It is one tensor, since an object for each gradient would bring on garbage collections.
+        self._checksums = torch.zeros(len(parameters), dtype=torch.int64, device=device)
         self._flush_untraced = torch.compiler.disable(self._flush)
         self.begin()
 
@@ -50,14 +55,15 @@ class Marks:
         self._needed: list[int] | None = None
         due, is_steady = self._history.get(microbatches, ([], False))
         self._due = due if may_skip and is_steady and not self._has_been_short else self.arrivals
+        self._countdown: Countdown | None = None
         #: The gradients whose latest accumulation was skipped.
         self.skipped: set[int] = set()
-        #: Autograd's count of writes at each gradient's latest mark, and the checksum.
+        #: Autograd's count of writes at each gradient's latest mark.
         self.writes: dict[int, int] = {}
-        self.checksums: dict[int, Tensor] = {}
-        #: The marked gradients, by `address_of`.
-        self.by_storage: dict[int | None, set[int]] = defaultdict(set)
-        #: The marked gradients that wait for their checksums.
+        #: The gradients that have a mark. It may still wait for its checksum.
+        self.marked: set[int] = set()
+        #: Those, by `address_of`. Unlike sets, such dicts are nothing to the garbage collector.
+        self.by_storage: dict[int | None, dict[int, None]] = defaultdict(dict)
         self._waiting: dict[int, Tensor] = {}
         self._waiting_bytes = 0
         #: The backward pass at whose end they get them.
@@ -70,6 +76,16 @@ class Marks:
             self.skipped.add(index)
             return False
         return True
+
+    def count_down(self, countdown: Countdown, but_not: Container[int]) -> None:
+        """Leaves the accumulations that will be skipped to the hook, without `count_arrival`."""
+        pairs = enumerate(map(sub, self._due, self.arrivals))
+        counts = [0 if left < 2 or index in but_not else left - 1 for index, left in pairs]
+        if any(counts):
+            self._countdown = countdown
+            countdown.start(counts)
+            self.arrivals[:] = map(add, self.arrivals, counts)
+            self.skipped.update(compress(count(), counts))
 
     def mark_arrival(self, index: int, gradient: Tensor | None) -> None:
         """From a hook. The checksum follows with its bucket, or before `backward` returns."""
@@ -85,8 +101,11 @@ class Marks:
             self._backward = backward
             torch_compat.call_after_backward(self._flush_untraced)
 
-    def mark(self, indices: Iterable[int]) -> None:
+    def mark(self, indices: Sequence[int]) -> None:
         """Marks these gradients as they are now."""
+        if not indices:
+            return
+        self._stop_countdown()
         for index in indices:
             self._note(index, gradient_of(self._parameters[index]))
             self.skipped.discard(index)
@@ -95,11 +114,24 @@ class Marks:
     def catch_up(self, indices: Sequence[int]) -> None:
         """These marks are needed now. Skipped gradients get late ones, and stay in `skipped`."""
         if indices and self._needed is None and any(self.arrivals):
+            self._stop_countdown()
             self._needed, self._due = self.arrivals.copy(), self.arrivals
             for index in self.skipped:
                 self._note(index, gradient_of(self._parameters[index]))
         if not self._waiting.keys().isdisjoint(indices):
             self._flush()
+
+    def differ(self, gradients: Mapping[int, Tensor]) -> Tensor:
+        """For each, whether it has another checksum than its mark. Call `catch_up` first."""
+        with _plainly():
+            places = to_device(list(gradients), self._checksums.device, torch.int64)
+            return checksums_of(gradients.values()) != self._checksums.index_select(0, places)
+
+    def _stop_countdown(self) -> None:
+        if self._countdown is not None:
+            self.arrivals[:] = map(sub, self.arrivals, self._countdown.stop())
+            self.skipped.intersection_update(compress(count(), self.arrivals))
+            self._countdown = None
 
     def _flush(self) -> None:
         """Queues the checksums of the waiting gradients."""
@@ -108,8 +140,9 @@ class Marks:
             for stream in self._streams.values():
                 if stream != (current := torch.cuda.current_stream(self._gpu)):
                     current.wait_stream(stream)
-            found = checksums_of(waiting.values())
-            self.checksums.update(zip(waiting, found.unbind(), strict=True))
+            with _plainly():
+                places = to_device(list(waiting), self._checksums.device, torch.int64)
+                self._checksums.index_copy_(0, places, checksums_of(waiting.values()))
 
     def end(self) -> None:
         """Learns from a pass that has trained."""
@@ -120,17 +153,29 @@ class Marks:
 
     def _note(self, index: int, gradient: Tensor | None) -> None:
         if gradient is None:
-            self.checksums.pop(index, None)
+            self.marked.discard(index)
             self._waiting.pop(index, None)
             return
         self.writes[index], self._waiting[index] = count_writes(gradient), gradient
+        self.marked.add(index)
         piece = local_piece(gradient)
         self._waiting_bytes += piece.numel() * piece.itemsize
         if (address := address_of(piece)) is not None:
-            self.by_storage[address].add(index)
+            self.by_storage[address][index] = None
+
+
+@contextmanager
+def _plainly() -> Iterator[None]:
+    """Outside the script's modes, as those of activation checkpointing and a default device."""
+    with torch_compat.outside_modes(), torch_compat.without_function_modes(), torch.no_grad():
+        yield
 
 
 def address_of(tensor: Tensor) -> int | None:
+    """That of its storage."""
+    is_plain = type(tensor) is Tensor and tensor.layout == torch.strided and not tensor.is_nested
+    if is_plain and (first := tensor.data_ptr()):
+        return first - int(tensor.storage_offset()) * tensor.itemsize
     return None if (storage := storage_of(tensor)) is None else storage.data_ptr()
 
 
@@ -144,14 +189,13 @@ def _elements(gradient: Tensor) -> Tensor:
 
 def checksums_of(gradients: Iterable[Tensor]) -> Tensor:
     """One int64 for each, which any flipped bit changes. It does not wait for a GPU."""
-    with torch_compat.outside_modes(), torch_compat.without_function_modes():
-        found = [_checksums(each) for each in _in_rows(gradients)]
-        return found[0] if len(found) == 1 else torch.cat(found)
+    found = [_checksums(each) for each in _in_rows(gradients)]
+    return found[0] if len(found) == 1 else torch.cat(found)
 
 
 def are_nonzero(gradients: Iterable[Tensor]) -> Tensor:
     """One bool for each. It does not wait for a GPU."""
-    with torch_compat.outside_modes(), torch_compat.without_function_modes(), torch.no_grad():
+    with _plainly():
         norms = (torch_compat.foreach_norm(each, 1) for each in _in_rows(gradients))
         return torch.stack(list(chain.from_iterable(norms))) != 0
 

@@ -11,8 +11,9 @@ step. A schedule decides only how much of the exchange overlaps the pass, and ne
 
 import logging
 from collections import deque
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
+from operator import add
 
 #: The place and the turn of a bucket that waits for `Run.step`.
 AFTER_THE_PASS = (1 << 31) - 1
@@ -77,6 +78,10 @@ class Forecast:
         self._moments[bucket] = self.collectives, self._turn
         return self._is_ready(bucket)
 
+    def count_ahead(self, accumulations: Iterable[int]) -> None:
+        """So many, by bucket, will come without `count_accumulation`. A negative one takes back."""
+        self._arrivals = list(map(add, self._arrivals, accumulations))
+
     def count_collective(self) -> None:
         self.collectives += 1
 
@@ -123,3 +128,30 @@ class Forecast:
         if reason not in self._warnings:
             self._warnings.add(reason)
             _log.warning("steps are exact, but slower than they could be: %s", reason)
+
+
+class Countdown:
+    """Lets autograd's hook return at once in the micro-batches before the last.
+
+    Whoever starts it counts those accumulations in advance, and takes back what `stop` gives.
+    """
+
+    def __init__(self, forecast: Forecast, members: Sequence[Sequence[int]]) -> None:
+        self._forecast, self._members = forecast, members
+        #: For each parameter, how many more accumulations the hook only subtracts from this.
+        self.left = [0] * sum(map(len, members))
+
+    def start(self, counts: Sequence[int]) -> None:
+        self.left[:] = counts
+        self._forecast.count_ahead(self._left_by_bucket())
+
+    def stop(self) -> list[int]:
+        """Returns the accumulations that have not come."""
+        left = self.left.copy()
+        if any(left):
+            self._forecast.count_ahead(-each for each in self._left_by_bucket())
+            self.left[:] = [0] * len(left)
+        return left
+
+    def _left_by_bucket(self) -> list[int]:
+        return [sum(map(self.left.__getitem__, each)) for each in self._members]
