@@ -15,6 +15,7 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `transfer`, which sends the state and that sum to a returning group, after the exchange.
 - `views`, through which each parameter's gradient goes into that buffer and comes out of it.
 
+`marks` takes the checksums by which a check sees that `grad` has changed after the backward pass.
 `headroom` keeps room on a GPU for the communicators of later generations.
 
 Two rules hold throughout.
