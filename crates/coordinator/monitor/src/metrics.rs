@@ -199,6 +199,11 @@ impl Metrics {
             totals.watched_s,
         );
         self.counter("lost_seconds", "Time lost to stalls and absent groups", totals.lost_s);
+        let losses = Family::<[(&str, &str); 1], Counter<f64, AtomicU64>>::default();
+        for (cause, seconds) in totals.lost_to.by_cause() {
+            losses.get_or_create(&[("cause", cause)]).inc_by(seconds);
+        }
+        self.0.register("lost_to_seconds", "The lost time, by what the run waited for", losses);
     }
 
     fn gauge(&mut self, name: &str, help: &str, value: impl Into<f64>) {

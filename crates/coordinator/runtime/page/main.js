@@ -64,6 +64,8 @@ function dataTile({ skipped, checks }) {
 
 function drawTiles(status, timeline) {
   const { host_counts, participants, groups, step_s } = status;
+  const [cause, lost] = Object.entries(timeline.lost_to).reduce((a, b) => (b[1] > a[1] ? b : a));
+  const mostly = lost > 0 ? ` · ${cause.replace("_", " ")} ${duration(lost)}` : "";
   const goodput = timeline.goodput === null ? "–" : `${(100 * timeline.goodput).toFixed(1)}%`;
   const loss = status.loss === null ? "" : ` · loss ${status.loss.toPrecision(4)}`;
   const short = participants.length < groups && ["reduced", "paused"].includes(status.state);
@@ -71,7 +73,7 @@ function drawTiles(status, timeline) {
   byId("tiles").replaceChildren(
     tile("Committed step", count(status.step), step_s ? `${duration(step_s)} a step${loss}` : ""),
     tile("Groups training", `${participants.length} of ${groups}`, `pauses below ${status.min_groups}`, short ? status.state : ""),
-    tile("Goodput, at its own pace", goodput, `${duration(timeline.lost_s)} lost in ${duration(timeline.watched_s)}`),
+    tile("Goodput, at its own pace", goodput, `${duration(timeline.lost_s)} lost in ${duration(timeline.watched_s)}${mostly}`),
     tile("Spares ready", count(host_counts.spare), `${counted(host_counts.down, "host")} down${vacant}`, vacant && "warn"),
     dataTile(status),
     tierTile("Checkpoint age, disks", status.checkpoints.disks, status),

@@ -5,12 +5,14 @@
 //! decides nothing, and is not kept on disk.
 
 mod incident;
+mod losses;
 mod pace;
 mod series;
 
 use std::collections::VecDeque;
 
 pub use incident::{Incident, IncidentPhase, PhaseKind};
+pub use losses::Losses;
 use pace::Pace;
 use serde::Serialize;
 pub use series::{Point, Series};
@@ -64,6 +66,8 @@ pub struct Totals {
     pub watched_s: f64,
     /// How much of that was lost to stalls and absent groups.
     pub lost_s: f64,
+    /// What that was lost to.
+    pub lost_to: Losses,
 }
 
 /// The timeline as the page gets it.
@@ -208,6 +212,7 @@ impl Timeline {
         let (_, stall_s) = self.work_and_stall_s(now_t, evaluated_s);
         totals.watched_s += stall_s;
         totals.lost_s += stall_s;
+        totals.lost_to.add_stall(stall.as_ref(), stall_s, now_t);
         if let Some(incident) = &mut stall {
             incident.cost_s += stall_s;
         }
@@ -247,6 +252,7 @@ impl Timeline {
             self.amend_incident(|incident| incident.cost_s += stall_s);
             self.totals.watched_s += stall_s;
             self.totals.lost_s += stall_s;
+            self.totals.lost_to.add_stall(self.stall.as_ref(), stall_s, self.now_t);
         }
         (work_s, stall_s)
     }
@@ -313,6 +319,7 @@ impl Timeline {
         }
         self.totals.watched_s += self.now_t - began_t - stall_s;
         self.totals.lost_s += absence_s;
+        self.totals.lost_to.absent_groups += absence_s;
         self.pace.note(self.now_t - began_t, present >= all);
     }
 

@@ -164,6 +164,7 @@ async fn the_page_tells_the_snapshot_of_a_large_run() {
         "<polyline class=\"loss\"",
         "<strong>m201</strong>",
         "1 eviction",
+        " h · stalled ",
         "<td>pass</td><td>4200.0 ms</td><td>4300.0 ms</td><td>4900.0 ms</td>",
         "<td>waiting: slower groups</td><td>800.0 ms</td><td>16.0%</td>",
         "h7 was last in 10 of 20 steps, by 600.0 ms in load",
