@@ -5,8 +5,8 @@
 //! | Key in `[overhead]` | How it is derived |
 //! |---|---|
 //! | `exchange_s` | The gradient is on links of `link_gbit` for `slower_exchange_fraction` longer than in plain PyTorch. What the last of the `microbatches` does not hide counts, and so does `report_s`. |
-//! | `device_s` | `device_gradients` times the gradient's size, and its checksums: one for each of the `microbatches`, and one more. All at `memory_gb_s`. |
-//! | `stored_sum_s` | A machine writes its share of three copies of the sum at `disk_gb_s`. By default two of them are written before the commit, and with `stored_sums = "sync"` all three. Only the last micro-batch's backward pass hides that. With `"trailing"` a whole step does. |
+//! | `device_s` | `device_gradients` times the gradient's size, and its two checksums. All at `memory_gb_s`. |
+//! | `stored_sum_s` | A machine writes its share of three copies of the sum at `disk_gb_s`. By default one of them is written before the commit, and with `stored_sums = "sync"` all three. Only the last micro-batch's backward pass hides that. With `"trailing"` a whole step does. |
 
 use serde::{Deserialize, Serialize};
 

@@ -9,8 +9,10 @@ use crate::{Plan, units::DAY_S};
 const BACKWARD_FRACTION: f64 = 2.0 / 3.0;
 /// Two hosts of the lane store each stripe of a sum, and so does one outside it.
 const SUM_COPIES: f64 = 3.0;
-/// A commit needs one of the lane's two copies. But both are written at once, and share the disks.
-const LANE_COPIES: f64 = 2.0;
+/// A commit needs one copy, of which each of the two hosts writes a different half first.
+const COPIES_BEFORE_COMMIT: f64 = 1.0;
+/// The check for edits reads the gradient after the last backward pass, and again in `run.step`.
+const CHECKSUMS: f64 = 2.0;
 const SHARD_COPIES: f64 = 2.0;
 /// What a host keeps free for the communicators that a fault needs.
 const HEADROOM_GB: f64 = 1.6;
@@ -60,13 +62,12 @@ impl Plan {
         let plain_s = self.all_reduce_s();
         let slower_s =
             exposed(plain_s * (1.0 + overhead.slower_exchange_fraction)) - exposed(plain_s);
-        let checksums = f64::from(cluster.microbatches) + 1.0;
-        let moved_gb = (overhead.device_gradients + checksums) * cluster.gradient_gb();
+        let moved_gb = (overhead.device_gradients + CHECKSUMS) * cluster.gradient_gb();
         let write_s = self.sums_per_machine_gb() / cluster.disk_gb_s;
         let stored_sum_s = match cluster.stored_sums {
             StoredSumsMode::Sync => exposed(write_s),
             StoredSumsMode::Auto => {
-                exposed(write_s * LANE_COPIES / SUM_COPIES).max(write_s - cluster.step_s)
+                exposed(write_s * COPIES_BEFORE_COMMIT / SUM_COPIES).max(write_s - cluster.step_s)
             }
             StoredSumsMode::Trailing | StoredSumsMode::Off => (write_s - cluster.step_s).max(0.0),
         };

@@ -154,10 +154,10 @@ fn the_parts_of_a_step_follow_from_sizes_links_disks_and_microbatches() {
         Plan::parse(&text).unwrap().step_parts()
     };
     // A gradient has 4 GB, and a machine writes 2 GB of sums in a step of 5 s.
-    assert_near(parts("memory_gb_s = 2000\nmicrobatches = 4").device_s, 0.03, 1e-9);
+    assert_near(parts("memory_gb_s = 2000\nmicrobatches = 4").device_s, 0.024, 1e-9);
     assert_near(parts("stored_sums = 'sync'\nmicrobatches = 10").stored_sum_s, 2.0 / 3.0, 1e-9);
     assert_near(parts("stored_sums = 'sync'\nmicrobatches = 1").stored_sum_s, 0.0, 1e-9);
-    assert_near(parts("microbatches = 10").stored_sum_s, 1.0 / 3.0, 1e-9);
+    assert_near(parts("microbatches = 20").stored_sum_s, 1.0 / 6.0, 1e-9);
     assert_near(parts("stored_sums = 'trailing'").stored_sum_s, 0.0, 1e-9);
     assert_near(parts("disk_gb_s = 0.25\nstored_sums = 'trailing'").stored_sum_s, 3.0, 1e-9);
     assert_near(parts("disk_gb_s = 0.25\nstored_sums = 'off'").stored_sum_s, 0.0, 1e-9);

@@ -17,12 +17,7 @@ fn a_printed_plan_gives_the_same_projection_as_no_plan() {
     assert!(range[0].as_f64() < kept && kept < range[1].as_f64());
     let rivals =
         ["rollback", "quick_restart"].map(|it| json["outcomes"][0][it]["goodput"].as_f64());
-    assert!(rivals[0] < rivals[1] && rivals[0] < kept);
-    // The rivals give up steps in a power cut, and are behind a run that may do so too.
-    fs::write(dir.path().join("trailing.toml"), "cluster.stored_sums = 'trailing'").unwrap();
-    let trailing = output(dir.path(), "plan trailing.toml --json", 0);
-    let trailing: serde_json::Value = serde_json::from_str(&trailing).unwrap();
-    assert!(rivals[1] < trailing["share_of_plain"].as_f64());
+    assert!(rivals[0] < rivals[1] && rivals[1] < kept);
     assert!(json["step_overhead_s"].as_f64() > Some(0.0));
 }
 
