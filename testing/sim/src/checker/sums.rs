@@ -32,6 +32,7 @@ impl World {
         }
         let ledger = Rc::make_mut(&mut self.checker.ledger);
         ledger.release_saved_sums(|step| self.checker.replay.resumes_at(step));
+        ledger.release_stored_checkpoints();
     }
 
     /// The files that a host's disk has had for longer than `sum_write`. A clock may run a little fast.

@@ -219,6 +219,17 @@ impl Ledger {
         Ok(())
     }
 
+    /// A run that finds no disk for its next sum may also take the checkpoints that the store has off
+    /// the disks, except for the newest.
+    pub fn release_stored_checkpoints(&mut self) {
+        let newest = self.ancestors().find(|it| it.on_disks != Promise::None).map(|it| it.step);
+        for it in self.confirmed.values_mut().filter(|it| Some(it.step) < newest) {
+            if it.on_disks == Promise::Kept && it.in_store.may_have_files() {
+                it.on_disks = Promise::Replaced;
+            }
+        }
+    }
+
     /// Releases what newer checkpoints have replaced. Nothing that is released is owed again.
     fn release(&mut self, spec: &RunSpec) {
         let keep_last = spec.keep_last_checkpoints as usize;

@@ -46,6 +46,8 @@ pub struct ClusterView<'a> {
     pub is_at_impasse: bool,
     /// Whether no group is working on a step.
     pub paused: bool,
+    /// Whether the step in flight cannot commit, because no disk takes its sum.
+    pub lacks_disk: bool,
     /// Whether the run ends once its present state is saved.
     pub stopping: bool,
     /// How long steps take at present.

@@ -129,7 +129,16 @@ impl CheckpointManager {
         for step in retention::expired(&tier, kept) {
             self.proposals.add(CatalogEntry::Expire { step, tier: Tier::Disks });
         }
-        self.clear_disks(cluster, actions);
+        // No step commits until a save frees the gradient log, and the disks have no room for that save.
+        let lacks_room = cluster.lacks_disk && !self.inventories.troubles().is_empty();
+        if lacks_room {
+            let is_stored =
+                |&step: &Step| cluster.catalog.get(step).is_some_and(Checkpoint::is_durable);
+            for step in retention::expired(&tier, 1).into_iter().filter(is_stored) {
+                self.proposals.add(CatalogEntry::Expire { step, tier: Tier::Disks });
+            }
+        }
+        self.clear_disks(now, cluster, lacks_room, actions);
     }
 
     fn is_disk_scan_due(&mut self, now: Now, cluster: &ClusterView) -> bool {
@@ -229,7 +238,13 @@ impl CheckpointManager {
     }
 
     /// Removes the shards of retired checkpoints and of failed saves.
-    fn clear_disks(&mut self, cluster: &ClusterView, actions: &mut Vec<CheckpointAction>) {
+    fn clear_disks(
+        &mut self,
+        now: Now,
+        cluster: &ClusterView,
+        lacks_room: bool,
+        actions: &mut Vec<CheckpointAction>,
+    ) {
         let saving = self.proposals.completing().chain(self.saves.iter().map(|save| save.step));
         let in_use: Vec<Step> = saving.chain(self.last_loaded).chain(self.candidate()).collect();
         let is_wanted = |shard: &Shard| {
@@ -239,9 +254,14 @@ impl CheckpointManager {
         };
         self.jobs.cancel(|_, job| matches!(job, Job::Copy(source) if !is_wanted(&source.shard)));
         // A step that the run has not passed may be saved again. A delayed removal could then
-        // delete a shard that the new save has counted.
-        let unwanted = |shard: &Shard| shard.id.step < cluster.position && !is_wanted(shard);
+        // delete a shard that the new save has counted. If only that removal makes room for the new
+        // save, the save waits until the hosts have reported it.
+        let kept_from = if lacks_room { cluster.position.next() } else { cluster.position };
+        let unwanted = |shard: &Shard| shard.id.step < kept_from && !is_wanted(shard);
         for (host, shards) in self.inventories.take_unwanted(cluster, unwanted) {
+            if shards.iter().any(|it| it.id.step == cluster.position) {
+                self.retry_at = now + Timeouts::SAVE_LATE;
+            }
             actions.push(CheckpointAction::Tell(
                 host,
                 CheckpointCommand::StorageTask(StorageTask::Remove(shards)),

@@ -51,6 +51,36 @@ fn a_full_disk_costs_one_step_once() {
 }
 
 #[test]
+fn full_disks_that_hold_up_a_step_give_up_an_older_checkpoint_that_the_store_has() {
+    for (lacks_disk, is_store_down, left) in
+        [(true, false, &[20][..]), (true, true, &[10, 20]), (false, false, &[10, 20])]
+    {
+        let mut rig = Rig::new(2, 2);
+        rig.store.is_down = is_store_down;
+        rig.run_to(25);
+        rig.shard_stores.iter_mut().for_each(|it| it.is_full = true);
+        (rig.paused, rig.lacks_disk) = (true, lacks_disk);
+        rig.checkpoint_manager.request_save();
+        rig.wait(5);
+        assert_eq!(rig.steps_on_disks(), left);
+    }
+}
+
+#[test]
+fn full_disks_that_hold_up_a_step_give_up_the_shards_of_its_failed_save() {
+    let mut rig = Rig::new(1, 2);
+    rig.run_to(5);
+    rig.shard_stores[1].is_full = true;
+    (rig.paused, rig.lacks_disk) = (true, true);
+    rig.checkpoint_manager.request_save();
+    rig.wait(5);
+    assert_eq!(rig.steps_on_disks(), []);
+    rig.shard_stores[1].is_full = false;
+    rig.wait(5);
+    assert_eq!(rig.durable, [5]);
+}
+
+#[test]
 fn a_host_that_dies_mid_save_costs_one_step() {
     let mut rig = Rig::new(4, 2);
     rig.stuck.push(5);

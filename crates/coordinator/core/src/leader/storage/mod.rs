@@ -196,6 +196,7 @@ impl Storage {
             save_early: run_state.step_to_save_early(),
             groups_max: run_state.groups_max(),
             paused: view.is_paused() || run_state.stored_sums().lacks_disk(),
+            lacks_disk: run_state.stored_sums().lacks_disk(),
             stopping: run_state.phase() == Phase::Stopping
                 || run_state.is_suspended() && run_state.is_held(),
             step_time: view.timing().step.get(),
