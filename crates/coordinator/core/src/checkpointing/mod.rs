@@ -30,6 +30,7 @@ mod store_health;
 mod store_scrub;
 #[cfg(test)]
 mod tests;
+mod time_left;
 mod unreported_uploads;
 mod upload;
 

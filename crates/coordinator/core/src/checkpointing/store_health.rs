@@ -4,9 +4,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{HostId, MachineId, Now, Outcome, Timeouts};
 
-use super::{ClusterView, INCIDENT_SHOWN_FOR};
+use super::ClusterView;
 
 pub const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// A machine that is avoided gets no request, so only time can show that its mount works again.
+const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(300);
 
 /// The recent failures of requests to the store.
 #[derive(Default)]
@@ -52,7 +54,8 @@ impl StoreHealth {
     /// Whether the mount of the host's machine may hang, so that other machines should use the store.
     pub fn has_stalled(&self, now: Now, cluster: &ClusterView, host: HostId) -> bool {
         let stalled_at = || self.stalled_at.get(&cluster.hosts.get(host).machine);
-        !self.stalled_at.is_empty() && stalled_at().is_some_and(|&at| now < at + INCIDENT_SHOWN_FOR)
+        !self.stalled_at.is_empty()
+            && stalled_at().is_some_and(|&at| now < at + STALL_REMEMBERED_FOR)
     }
 
     pub fn may_try(&self, now: Now) -> bool {

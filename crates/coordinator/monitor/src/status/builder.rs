@@ -541,8 +541,13 @@ fn of_run(status: &Status, run_state: &RunState) -> Diagnosis {
             None,
         ),
         Phase::Held if run_state.is_suspended() => {
-            let summary = format!("held after step {step}, because the coordinators are going");
-            (State::Held, summary, Some("it goes on once they have restarted".into()))
+            let summary = format!(
+                "held after step {step}, because the coordinators are going, or the last workers that \
+                 have some rank's state"
+            );
+            let hint =
+                "it goes on once the coordinators have restarted, or other workers have that state";
+            (State::Held, summary, Some(hint.into()))
         }
         Phase::Held => {
             let hint = "`spareline resume` lets it go on";

@@ -139,7 +139,7 @@ pub struct Status {
     pub is_success: bool,
     /// Whether the script has got all the steps that it wants.
     pub is_finished: bool,
-    /// Whether the run is held only until its coordinators have restarted.
+    /// Whether the run is held only because its coordinators, or the last copies of a rank, are going.
     pub is_suspended: bool,
     /// For how long the script may evaluate.
     pub user_code_s: f64,

@@ -13,10 +13,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{HostId, LogId, Now};
 
-use super::{last_replay::time_after_signals, stop::is_job_ending};
+use super::last_replay::time_after_signals;
 use crate::{
     leader::{Presence, View, context::Context},
-    run_state::{Entry, RunState},
+    run_state::{Entry, Role, RunState},
 };
 
 #[derive(Default)]
@@ -131,6 +131,37 @@ impl Notice {
         let is_outlived = now > quiet_since + timeouts.notice / 2;
         (copies.is_none() || is_outlived).then_some(Entry::Deadline(None))
     }
+}
+
+/// Whether a scheduler is ending the job, so that the run should stop cleanly. Every live host with
+/// a slot must have asked to leave, and the spares that stay must be too few to carry on.
+///
+/// One SIGTERM looks like that too if the other hosts die around it. So those that have asked must
+/// outnumber those that have died lately without asking. If they do not, the run is only held.
+pub(super) fn is_job_ending(view: View) -> bool {
+    let (mut asked_at, mut last_heard_at, mut spares) = (Vec::new(), Vec::new(), 0);
+    let mut has_live_leaver = false;
+    for (host, record) in view.run_state.assignments().hosts() {
+        let session = view.session(host);
+        let is_alive = record.role != Role::Dismissed && view.is_alive(host);
+        match (record.slot(), session.report.leaving) {
+            (Some(_), false) if is_alive => return false,
+            (Some(_), false) => last_heard_at.push(view.heard_at(host)),
+            (Some(_), true) => {
+                asked_at.push(session.staying_at);
+                has_live_leaver |= is_alive;
+            }
+            (None, is_leaving) => {
+                spares += usize::from(is_alive && !is_leaving && record.cordon.is_none())
+            }
+        }
+    }
+    if !has_live_leaver || spares >= view.run_state.spec().quorum_hosts() {
+        return false;
+    }
+    let latest = asked_at.iter().copied().max().unwrap_or_default();
+    last_heard_at.retain(|&at| at + view.timeouts().outage > latest);
+    asked_at.len() > last_heard_at.len()
 }
 
 fn awaits_hosts(view: View) -> bool {

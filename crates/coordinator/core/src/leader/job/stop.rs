@@ -6,7 +6,7 @@ use spareline_protocol::{Ending, Now};
 
 use super::{
     last_replay::{LastReplay, time_after_signals},
-    notice::Notice,
+    notice::{Notice, is_job_ending},
 };
 use crate::{
     checkpointing::CheckpointManager,
@@ -16,10 +16,11 @@ use crate::{
         recovery::Recovery,
         verification::{Verification, last_vote, review, states::settle},
     },
-    run_state::{Entry, Phase, Role, RunState},
+    run_state::{Entry, Phase, RunState},
 };
 
-/// A stop without a deadline waits this long and a step for a pass that the next job can be compared with.
+/// For this long after a stop has begun, it waits for a pass that the next job can be compared with.
+/// An operator's stop waits a step longer. No save waits for that pass, so no deadline shortens this.
 const NEXT_PASS_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -147,9 +148,8 @@ impl Stop {
             return None;
         }
         // The save has come first, and a process could not exit before its pass is over anyway.
-        let usual = since + NEXT_PASS_WAIT + view.timing().step.get();
-        let awaits_pass = now
-            < deadline.map_or(usual, |it| usual.min(it.halfway().max(since + it.patience(since))))
+        let steps = if run_state.is_job_ending() { 0 } else { 1 };
+        let awaits_pass = now < since + NEXT_PASS_WAIT + view.timing().step.get() * steps
             && review::awaits_next_pass(view);
         review::log_next_passes(view).or_else(|| {
             let may_end = !awaits_pass && cx.with_cluster(CheckpointManager::log_fragile);
@@ -163,37 +163,6 @@ fn hold_sooner(run_state: &RunState) -> Option<Entry> {
     let after = run_state.committed();
     let is_stuck = run_state.hold()?.after == after.next() && run_state.stored_sums().lacks_disk();
     is_stuck.then_some(Entry::Hold { after, then_stop: false })
-}
-
-/// Whether a scheduler is ending the job, so that the run should stop cleanly. Every live host with
-/// a slot must have asked to leave, and the spares that stay must be too few to carry on.
-///
-/// One SIGTERM looks like that too if the other hosts die around it. So those that have asked must
-/// outnumber those that have died lately without asking. If they do not, the run is only held.
-pub(super) fn is_job_ending(view: View) -> bool {
-    let (mut asked_at, mut last_heard_at, mut spares) = (Vec::new(), Vec::new(), 0);
-    let mut has_live_leaver = false;
-    for (host, record) in view.run_state.assignments().hosts() {
-        let session = view.session(host);
-        let is_alive = record.role != Role::Dismissed && view.is_alive(host);
-        match (record.slot(), session.report.leaving) {
-            (Some(_), false) if is_alive => return false,
-            (Some(_), false) => last_heard_at.push(view.heard_at(host)),
-            (Some(_), true) => {
-                asked_at.push(session.staying_at);
-                has_live_leaver |= is_alive;
-            }
-            (None, is_leaving) => {
-                spares += usize::from(is_alive && !is_leaving && record.cordon.is_none())
-            }
-        }
-    }
-    if !has_live_leaver || spares >= view.run_state.spec().quorum_hosts() {
-        return false;
-    }
-    let latest = asked_at.iter().copied().max().unwrap_or_default();
-    last_heard_at.retain(|&at| at + view.timeouts().outage > latest);
-    asked_at.len() > last_heard_at.len()
 }
 
 /// Whether a live host has had a SIGTERM, or a stop is under way.
