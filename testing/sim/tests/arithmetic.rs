@@ -111,6 +111,14 @@ fn a_lone_groups_outlier_does_not_wait_for_spares_that_cannot_take_its_slots() {
 }
 
 #[test]
+fn a_lone_groups_outlier_does_not_wait_for_a_group_whose_passes_keep_failing() {
+    let mut world = at_step(Shape { own_exchange: true, ..shape(2, 2, 0) }, 0, 5);
+    world.inflict(Fault::Nan(holder(&world, "g0r1")), FOR_GOOD);
+    train(&mut world, 2);
+    assert_outlier_is_in_time(&mut world, 1);
+}
+
+#[test]
 fn a_lone_groups_outlier_does_not_wait_for_a_group_whose_links_stay_broken() {
     let mut world = at_step(Shape { own_exchange: true, ..shape(2, 2, 0) }, 0, 5);
     let node = holder(&world, "g0r1");

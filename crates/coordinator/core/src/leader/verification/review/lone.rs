@@ -119,16 +119,16 @@ fn lone_group(view: View) -> Option<GroupId> {
     participants.iter().next().filter(|_| participants.len() == 1)
 }
 
-/// A host whose links have failed again, in this very step, is as far away as a dead one. After an
+/// A host whose links or passes have failed again, in this very step, is as far away as a dead one. After an
 /// earlier step's failure they may have healed.
 fn is_a_group_returning(view: View) -> bool {
     let step = view.run_state.position();
     let may_come = |host| {
         let record = view.run_state.assignments().host(host);
-        let is_cut_off = record.blamed == Some(Cause::Unreachable)
+        let has_failed = matches!(record.blamed, Some(Cause::Unreachable | Cause::PassFailed))
             && record.failure_count > 1
             && record.recent_failure(step) == Some(step);
-        view.is_alive(host) && !is_cut_off
+        view.is_alive(host) && !has_failed
     };
     view.absent_groups().any(|it| view.is_every_rank(it, may_come))
 }
