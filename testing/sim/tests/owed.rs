@@ -118,6 +118,24 @@ fn the_work_is_repeated_after_a_restore() {
 }
 
 #[test]
+fn the_repeat_after_a_replay_aborts_no_round() {
+    for has_barrier in [false, true] {
+        let mut world = evaluating(3, 2, |it| it.has_barrier = has_barrier);
+        for node in world.host_nodes() {
+            let crash = Fault::Crash { node, disk: Disk::Kept, loses_power: false };
+            world.inflict(crash, Duration::from_secs(1));
+        }
+        let position = |world: &World| world.run_state().unwrap().position();
+        for step in [Step(9), Step(10)] {
+            assert_eq!(world.run_until(FOR_GOOD, |it| position(it) == step), Ok(true));
+        }
+        let generation = world.run_state().unwrap().generation();
+        assert_eq!(commit_within(&mut world, 10), (vec![0, 0], true));
+        assert_eq!(world.run_state().unwrap().generation(), generation);
+    }
+}
+
+#[test]
 fn owners_that_hang_cost_under_30_seconds() {
     for (hangs, has_barrier) in [(1, false), (1, true), (2, false), (2, true)] {
         let mut world = evaluating(3, 1, |it| it.has_barrier = has_barrier);

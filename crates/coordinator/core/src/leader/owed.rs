@@ -22,6 +22,19 @@ pub(super) fn decide(view: View) -> Option<Entry> {
     earlier.or_else(|| settle_latest(view))
 }
 
+/// Whether the commit of the round in flight ends a replay, after which only a new owner can settle the
+/// debt. To find that out in the next round would cost that round's exchange, and the owner its pass.
+pub(super) fn is_handover_due(view: View) -> bool {
+    let is_gone = |owner: &Vec<Incarnation>| !is_every(view, owner, |_| true);
+    let has_script = |(_, host)| view.session(host).report.follow_up.is_some();
+    view.run_state.debt_after_replay().is_some_and(|debt| {
+        debt.is_lost
+            && debt.handovers < HANDOVERS_MAX
+            && debt.owners().all(is_gone)
+            && view.working_speakers().all(has_script)
+    })
+}
+
 fn settle_unfinished(view: View, work: &Unfinished) -> Option<Entry> {
     // A process that trains again has left that work.
     let may_be_at_it = |host| view.is_alive(host) && !view.participates(host);
@@ -95,8 +108,7 @@ fn is_evaluating(view: View, host: HostId) -> bool {
 
 fn after_loss(view: View, debt: &Debt) -> Option<Settlement> {
     let run_state = view.run_state;
-    let to =
-        run_state.contributors().iter().min_by_key(|&it| run_state.assignments().precedence(it))?;
+    let to = run_state.next_owner()?;
     // All ranks must take their tasks in one order, so none may be about to begin a pass.
     let is_at_rest =
         is_waiting(view, to) || view.has_gradients(to) && !run_state.is_only_for_checks();

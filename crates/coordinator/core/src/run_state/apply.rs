@@ -69,7 +69,11 @@ impl RunState {
                 let is_new = vote_result.step > self.committed();
                 self.advance_transfer(vote_result.transfer, out);
                 self.apply_commit(vote_result, &membership, out);
+                let hands_over_debt = membership.hands_over_debt;
                 self.change_membership(membership, out);
+                if hands_over_debt {
+                    self.hand_over_before_round(out);
+                }
                 if is_new {
                     let groups = self.spec.groups;
                     self.resize_if_wanted(out);
@@ -600,6 +604,7 @@ impl RunState {
             trials: _,
             ends_trials: _,
             hiccups,
+            hands_over_debt: _,
         } = membership;
         hiccups.into_iter().for_each(|host| self.assignments.count_failure(host, self.position));
         tried.iter().for_each(|group| self.assignments.set_group_untried(group, false));

@@ -330,6 +330,9 @@ pub struct Membership {
     /// In a commit, the hosts that were late with a batch which has now taken the usual time.
     #[serde(default)]
     pub hiccups: Vec<HostId>,
+    /// In the last commit of a replay, whether the next round begins with a new owner of the lost debt.
+    #[serde(default)]
+    pub hands_over_debt: bool,
 }
 
 /// A consequence of applying an entry. The leader reacts to these, and operators are shown them.

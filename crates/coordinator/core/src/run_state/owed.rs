@@ -13,6 +13,18 @@ impl RunState {
         self.debt.as_ref().filter(|it| it.step == self.position && it.step == self.committed())
     }
 
+    /// The debt for the step that the replay in flight is about to end with, if there is one.
+    pub(crate) fn debt_after_replay(&self) -> Option<&Debt> {
+        self.debt
+            .as_ref()
+            .filter(|it| it.step == self.position.next() && it.step == self.committed())
+    }
+
+    /// The group that would take over a lost debt.
+    pub(crate) fn next_owner(&self) -> Option<GroupId> {
+        self.contributors().iter().min_by_key(|&it| self.assignments.precedence(it))
+    }
+
     /// The debts that the run has gone on without, oldest first.
     pub fn unfinished(&self) -> &[Unfinished] {
         &self.unfinished
@@ -100,14 +112,29 @@ impl RunState {
     }
 
     pub(super) fn settle_debt(&mut self, step: Step, how: Settlement, out: &mut Vec<Change>) {
-        let Some(debt) = self.debt().filter(|it| it.step == step) else {
-            return self.settle_unfinished(step, how);
-        };
+        if self.debt().is_none_or(|it| it.step != step) {
+            self.settle_unfinished(step, how);
+        } else if self.settle_latest(how, out) {
+            // A new owner may have voted already.
+            self.set_participants(self.participants.clone(), self.debt.is_some(), out);
+        }
+    }
+
+    /// No host has begun the round, so it need not be aborted.
+    pub(super) fn hand_over_before_round(&mut self, out: &mut Vec<Change>) {
+        if let Some(to) = self.next_owner() {
+            self.settle_latest(Settlement::HandedOver(to), out);
+        }
+    }
+
+    /// Returns whether that was possible.
+    fn settle_latest(&mut self, how: Settlement, out: &mut Vec<Change>) -> bool {
+        let Some(debt @ &Debt { step, .. }) = self.debt() else { return false };
         let owners = debt.owners().cloned().collect();
         match how {
             Settlement::HandedOver(to) => {
                 if !debt.is_lost || !self.participants.contains(to) {
-                    return;
+                    return false;
                 }
                 let handovers = debt.handovers + 1;
                 self.debt = Some(Debt { handovers, earlier: owners, ..self.new_debt(step, to) });
@@ -120,7 +147,6 @@ impl RunState {
             }
         }
         out.push(Change::Debt { step, how });
-        // A new owner may have voted already.
-        self.set_participants(self.participants.clone(), self.debt.is_some(), out);
+        true
     }
 }

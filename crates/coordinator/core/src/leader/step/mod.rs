@@ -248,6 +248,7 @@ impl StepInFlight {
         next.tried = review::passed(view, results);
         review::keep_an_older_group(view, &mut next);
         next.trials = verification.trials(view, results, &next);
+        next.hands_over_debt = super::owed::is_handover_due(view);
         let vote_result = VoteResult {
             generation: run_state.generation(),
             step: run_state.position().next(),
