@@ -78,6 +78,8 @@ def train_step(batch: list[torch.Tensor]) -> None:
     loss = workload.backward(model, points * torch.nan if flaw == "nan" else points, labels)
     if flaw == "raises":
         raise ZeroDivisionError("this batch is cursed")
+    if (args.out / f"{os.getpid()}.full").exists():
+        raise torch.OutOfMemoryError("CUDA out of memory")
     for fault, factor in {"gross": 1e6, "subtle": 1.5}.items():
         if is_ordered(fault):
             with run.scaling_gradients():

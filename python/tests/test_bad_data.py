@@ -67,6 +67,30 @@ def test_the_main_process_sees_a_step_in_which_its_check_has_raised(cluster: Clu
     check(cluster, groups=2)
 
 
+def fill_memory(cluster: Cluster, groups: range) -> dict[str, int]:
+    """Every further pass of these groups' present processes raises. Returns those by name."""
+    full = {name: cluster.pids()[name] for name in map(cluster.holder, groups)}
+    for pid in full.values():
+        (cluster.out / f"{pid}.full").touch()
+    return full
+
+
+@pytest.mark.parametrize(("groups", "full_groups"), [(3, 1), (2, 2), (1, 1)])
+def test_a_process_whose_memory_is_full_is_restarted(
+    cluster: Cluster, groups: int, full_groups: int
+):
+    options = f"--groups {groups} --min-groups 1 --spares 0 --set timeouts.step_retry_s=2"
+    cluster.launch(options, SCRIPT, cluster.out)
+    cluster.train(groups=groups)
+    full = fill_memory(cluster, range(full_groups))
+    cluster.until("all were restarted", lambda: not full.items() & cluster.pids().items())
+    cluster.train(groups=groups)
+    assert cluster.status()["restores"] == (groups == 1)
+    cluster.stop()
+    assert not cluster.skipped()
+    check(cluster, groups=groups)
+
+
 def test_other_groups_do_not_wait_long_for_a_data_loader(cluster: Cluster):
     limits = "--set timeouts.late_max_s=2 --set timeouts.load_batch_s=6"
     options = f"--groups 3 --min-groups 2 --spares 1 {limits}"

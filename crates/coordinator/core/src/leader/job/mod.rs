@@ -4,6 +4,7 @@ mod epilogue;
 mod last_replay;
 mod notice;
 mod script_errors;
+mod sick_processes;
 mod stop;
 mod suspension;
 
@@ -18,6 +19,7 @@ use self::{
     epilogue::EpilogueWatch,
     notice::LastCopies,
     script_errors::{MachineErrors, ScriptErrors},
+    sick_processes::SickProcesses,
     stop::Stop,
     suspension::Suspension,
 };
@@ -32,6 +34,7 @@ pub(super) struct Job {
     finish_requests: BTreeMap<HostId, Step>,
     script_errors: ScriptErrors,
     machine_errors: MachineErrors,
+    sick_processes: SickProcesses,
     epilogue: EpilogueWatch,
 }
 
@@ -44,6 +47,7 @@ impl Job {
             finish_requests: BTreeMap::new(),
             script_errors: ScriptErrors::default(),
             machine_errors: MachineErrors::default(),
+            sick_processes: SickProcesses::default(),
             epilogue: EpilogueWatch::new(now),
         }
     }
@@ -97,14 +101,21 @@ impl Job {
             !run_state.is_held() && run_state.ending().is_none()
         };
         self.machine_errors.note(now, run_state, &error);
+        self.sick_processes.on_error(run_state, &error);
+        let is_in_doubt = error.may_be_machine && self.sick_processes.awaits_new_process(view);
         let suspect = matches!(error.during, ScriptActivity::After(_))
             .then(|| run_state.assignments().named(&error.host))
             .flatten();
         match (self.script_errors.note(now, run_state, error), suspect) {
-            (Some(why), _) if needs_halt => Some(Entry::End(Ending::Failed(why))),
+            (Some(why), _) if needs_halt && !is_in_doubt => Some(Entry::End(Ending::Failed(why))),
             (_, Some(host)) if needs_halt => Some(Entry::EvaluationFailed(host)),
             _ => None,
         }
+    }
+
+    /// Has a process start over whose passes keep raising.
+    pub fn restart_sick_process(&mut self, cx: &mut Context) {
+        self.sick_processes.poll(cx);
     }
 
     pub fn has_script_raised_after(&self, step: Step) -> bool {
@@ -121,11 +132,12 @@ impl Job {
     }
 
     pub fn on_change(&mut self, now: Now, run_state: &RunState, change: &Change) {
+        self.sick_processes.on_change(run_state, change);
         match change {
             // An exception still stands while launchers retry the code after the loop.
             Change::Resumed if run_state.run_end().is_retried() && run_state.is_finished() => {}
             Change::Resumed | Change::Reopened => {
-                (self.script_errors, self.machine_errors) = Default::default()
+                (self.script_errors, self.machine_errors, self.sick_processes) = Default::default()
             }
             Change::Ended(_) => {
                 self.stop = Stop::default();

@@ -17,7 +17,11 @@ mod transfers;
 
 use spareline_protocol::{Digest, GroupId, GroupSet};
 
-pub(super) use self::{departures::check_drain, rendezvous::start_rendezvous};
+pub(super) use self::{
+    departures::check_drain,
+    rendezvous::start_rendezvous,
+    restarts::{can_start_over, start_over},
+};
 use self::{
     leavers::Leavers, pacing::Pacing, reliability::Reliability, scheduling::Scheduler,
     transfers::Transfers,

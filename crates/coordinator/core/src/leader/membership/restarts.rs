@@ -23,17 +23,33 @@ pub(super) fn restart_broken_groups(cx: &mut Context) {
         .filter(|&host| view.ties(host) == Ties::Broken && view.group(host).is_none())
         .map(|host| (None, vec![host], "it has lost its slot"));
     let next = displaced.chain(broken).find_map(|(group, mut hosts, reason)| {
-        hosts.retain(|&host| is_to_start_over(view, host));
-        let pending = || cx.storage.sums.writes.pending(view);
-        let is_writing = |step| hosts.iter().any(|&host| may_be_writing(view, host, step));
-        (!hosts.is_empty() && !pending().is_some_and(is_writing) && may_go(view, group, &hosts))
+        hosts.retain(|&host| view.ties(host).are_made() && is_to_start_over(view, host));
+        (!hosts.is_empty() && !is_any_writing(cx, &hosts) && may_go(view, group, &hosts))
             .then_some((hosts, reason))
     });
     // One set at a time, so that two cannot each count on the other's copies.
     if let Some((hosts, reason)) = next {
-        hosts.iter().for_each(|&host| cx.hosts.told(host).start_over = true);
-        cx.tell_each(hosts, Notice::StartOver(reason.into()));
+        start_over(cx, hosts, reason);
     }
+}
+
+/// Ends these processes, so that their launchers start new ones.
+pub(crate) fn start_over(cx: &mut Context, hosts: Vec<HostId>, reason: &str) {
+    hosts.iter().for_each(|&host| cx.hosts.told(host).start_over = true);
+    cx.tell_each(hosts, Notice::StartOver(reason.into()));
+}
+
+/// Whether nothing but its copy of the state speaks against a restart of the host's process.
+pub(crate) fn can_start_over(cx: &Context, host: HostId) -> bool {
+    cx.run_state.ending().is_none()
+        && is_to_start_over(cx.view(), host)
+        && !is_any_writing(cx, &[host])
+}
+
+fn is_any_writing(cx: &Context, hosts: &[HostId]) -> bool {
+    let view = cx.view();
+    let is_writing = |step| hosts.iter().any(|&host| may_be_writing(view, host, step));
+    cx.storage.sums.writes.pending(view).is_some_and(is_writing)
 }
 
 /// A new process would know nothing of a drain. So a host that is leaving starts over only if a paused
@@ -41,8 +57,7 @@ pub(super) fn restart_broken_groups(cx: &mut Context) {
 fn is_to_start_over(view: View, host: HostId) -> bool {
     let session = view.session(host);
     let is_needed = view.is_paused() && view.group(host).is_some() && !view.is_asked_to_stop();
-    view.ties(host).are_made()
-        && view.is_alive(host)
+    view.is_alive(host)
         && !(session.told.start_over || session.report.restarting || session.report.leaving)
         && !view.is_dismissed(host)
         && (is_needed || !view.is_leaving(host))

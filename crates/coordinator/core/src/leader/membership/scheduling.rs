@@ -489,10 +489,13 @@ impl Scheduler<'_> {
             // its host is alive.
             Presence::Closed | Presence::Silent if self.expects_returns => Health::Suspect,
             // A spare would have to start over too, and the hosts would displace each other without
-            // end. An unfit host would only bring its fault back.
+            // end. An unfit host would only bring its fault back, and one whose passes failed has
+            // no rank that a spare would have to be built for.
             Presence::Closed | Presence::Silent
                 if session.is_restarting()
                     && !record.is_unfit()
+                    && !(record.blamed == Some(Cause::PassFailed)
+                        && view.needs_group(host) == NeedsGroup::ToCompute)
                     && view.silent_for(host)
                         < view.time_to_restart().max(Timeouts::RESTART_WAIT_MAX) =>
             {
