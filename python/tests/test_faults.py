@@ -275,6 +275,22 @@ def test_fsdp2_under_the_same_faults(cluster: Cluster, device: str):
     check(cluster, groups=2, ranks=2, device=device)
 
 
+def test_ranks_that_a_lost_mate_takes_out_of_a_for_loop_keep_their_slots(cluster: Cluster):
+    cluster.start("--groups 2 --min-groups 1 --hosts-per-group 2 --spares 2", "--fsdp")
+    cluster.train(groups=2)
+    cluster.until("every host had joined", lambda: len(cluster.status()["hosts"]) >= 6)
+    peer, victim = cluster.holder(1, rank=0), cluster.holder(1, rank=1)
+    process = cluster.pids()[peer]
+    (hang := cluster.out / f"{victim}.hang").touch()
+    cluster.train(groups=1, steps=1)
+    cluster.send(SIGKILL, victim)
+    hang.unlink()
+    cluster.train(groups=2)
+    assert cluster.pids()[peer] != process and cluster.holder(1, rank=0) == peer
+    cluster.stop()
+    check(cluster, groups=2, ranks=2)
+
+
 def check(cluster: Cluster, groups: int, ranks: int = 1, device: str = "cpu") -> None:
     cluster.command("audit", cluster.dir)
     log = cluster.log()

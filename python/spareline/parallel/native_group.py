@@ -12,7 +12,6 @@ import atexit
 import logging
 import os
 import sys
-import time
 from dataclasses import replace
 from datetime import timedelta
 from types import TracebackType
@@ -50,8 +49,7 @@ class NativeGroup(ReplicaGroup):
         self.setup.may_replay = slot.ranks == 1
         self.router.reads.leave_script_alone()
         self._calls = NativeCalls(connection.host, self.router, self._check_call)
-        self._is_broken = self._has_announced = False
-        self._pid = os.getpid()
+        self._is_broken = False
 
     def init_default_group(self, backend: str, timeout: timedelta | None) -> None:
         store, own_ip = self._meet() if self.size > 1 else (dist.HashStore(), None)
@@ -106,24 +104,14 @@ class NativeGroup(ReplicaGroup):
         self._break("a pass was discarded")
         return self.size == 1
 
-    def close(self) -> None:
-        self._announce_restart()
-        super().close()
-
     def _break(self, reason: str) -> None:
         if self.size > 1:
             self._is_broken = True
             self.connection.host.break_ties()
         self.router.abort(reason)
 
-    def _announce_restart(self) -> None:
-        """A mate that leaves by an exception keeps its slot, as one does that the leader ends."""
-        host = self.connection.host
-        is_in_run = host.assignment() is not None and not host.has_ended()
-        if is_in_run and (self._is_broken or self.router.failure) and not self._has_announced:
-            self._has_announced = True
-            host.announce_restart()
-            time.sleep(timeouts.ANNOUNCEMENT_S)
+    def _starts_over(self) -> bool:
+        return self._is_broken or self.router.failure is not None
 
     def _show_unless_lost_rank(
         self, kind: type[BaseException], error: BaseException, frames: TracebackType | None

@@ -1,7 +1,10 @@
 """This process as one rank of a replica group, from `init_process_group` to the script's end."""
 
+import atexit
 import json
+import os
 import threading
+import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import wait
 from contextlib import contextmanager, suppress
@@ -13,8 +16,8 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from spareline import timeouts
-from spareline._native import GroupMembers, Task
+from spareline import launcher, timeouts
+from spareline._native import GroupMembers, Task, has_caught_sigterm
 from spareline.background import in_background
 from spareline.connection import Connection
 from spareline.errors import GroupBroken, RestartRequired, refusal
@@ -82,6 +85,9 @@ class ReplicaGroup:
         self._last_met: GroupMembers | None = None
         #: Names the processes of its first.
         self._first_met: str | None = None
+        self._has_announced, self._pid = False, os.getpid()
+        # A process that leaves during its set-up never gets to `close`.
+        atexit.register(self._announce_restart)
 
     def init_default_group(self, backend: str, timeout: timedelta | None) -> None:
         self._factory.take_over()
@@ -230,9 +236,26 @@ class ReplicaGroup:
             timer.cancel()
 
     def close(self) -> None:
+        atexit.unregister(self._announce_restart)
+        self._announce_restart()
         self.has_failed = self.router.failure is not None
         self.setup.forget_kept_records()
         self.router.close()
+
+    def _starts_over(self) -> bool:
+        """Whether this process is leaving because of another rank, and will have a successor."""
+        is_for_another = self.router.failure is not None or self.setup.is_asked_to_restart
+        return is_for_another and launcher.is_present() and not has_caught_sigterm()
+
+    def _announce_restart(self) -> None:
+        """Such a rank keeps its slot. Otherwise each rank of a broken group would take a spare."""
+        if self._has_announced or os.getpid() != self._pid or not self._starts_over():
+            return
+        host = self.connection.host
+        if host.assignment() is not None and not host.has_ended():
+            self._has_announced = True
+            host.announce_restart()
+            time.sleep(timeouts.ANNOUNCEMENT_S)
 
     def _own_device(self) -> torch.device:
         backends = self._own.subgroup.backends

@@ -78,7 +78,7 @@ class GroupSetup:
         #: Each set of processes of which this host knows that all are past set-up. An earlier set
         #: can come together again, and rank 0 then still has its request for a set-up.
         self._settled_members: set[str] = set()
-        self._is_asked_to_restart = False
+        self.is_asked_to_restart = False
         #: Starts to watch these processes for a dead path, as they run set-up together.
         self.watch: Callable[[list[Peer]], Watch] | None = None
         self._watch: Watch | None = None
@@ -148,7 +148,7 @@ class GroupSetup:
         return self._record is not None
 
     def check(self) -> None:
-        if self._is_asked_to_restart:
+        if self.is_asked_to_restart:
             raise RestartRequired("a new process of this group must run set-up with all the others")
 
     def forget_kept_records(self) -> None:
@@ -337,7 +337,7 @@ class GroupSetup:
             with suppress(dist.DistError), store_of(peers[0], is_open) as store:
                 while is_open() and not exiting.wait(_POLL_S):
                     if store.check([_WANTED.format(members)]):
-                        self._is_asked_to_restart = True
+                        self.is_asked_to_restart = True
                         return self._router.abort("a new process must run set-up with the group")
 
 
