@@ -7,7 +7,6 @@ and tell the failure detector whether this rank waits. They never abort or delay
 
 import atexit
 from collections.abc import Callable
-from contextlib import suppress
 from functools import cache
 from hashlib import blake2b
 from typing import Any
@@ -17,8 +16,8 @@ import torch.distributed as dist
 
 from spareline import torch_compat
 from spareline._native import Host
-from spareline.background import exiting, in_background
 from spareline.parallel.backends import Backends
+from spareline.parallel.native_waits import Mark, NativeWaits
 from spareline.parallel.process_group import (
     METHODS,
     Call,
@@ -31,7 +30,6 @@ from spareline.parallel.process_group import (
 from spareline.parallel.router import Router
 
 _HOOK_ID = 0x5BA7E11E
-_POLL_S = 0.01
 _FLOWS = {name.strip("_").upper(): flow for name, flow in METHODS.items()}
 
 
@@ -40,25 +38,22 @@ class NativeCalls:
 
     def __init__(self, host: Host, router: Router, check_call: Callable[[str], None]) -> None:
         """`check_call` gets the name of each call among several ranks, and may refuse it."""
-        self._host, self._router, self._check_call = host, router, check_call
+        self._router, self._check_call = router, check_call
         #: The ranks' balances add up to zero if each call of one has been matched by the others.
         self.balance = 0
-        #: To ask a GPU about a collective would break a CUDA graph that the set-up captures.
-        self.may_ask_gpu = False
-        #: By process group, its latest call until that has ended well, and whether it is on NCCL.
-        self._latest: dict[str, tuple[dist.Work, bool]] = {}
+        self.waits = NativeWaits(host, router.gpu)
+        #: Where the stream was when the open batch began.
+        self._batch_mark: Mark = None
         self._is_launching = self._is_in_batch = False
         torch_compat.after_new_groups(self._watch)
         torch_compat.wrap_group_methods(torch_compat.START_BATCH, self._starting_batch)
         torch_compat.wrap_group_methods(torch_compat.END_BATCH, self._ending_batch)
         torch_compat.wrap_group_methods("allreduce allreduce_coalesced reduce", self._reducing)
-        in_background("native waits", self._report_waits)
         atexit.register(self._unhook)
 
     def may_have_failed(self) -> bool:
         """Whether the latest call has raised. A `for` loop hides that from its iterator."""
-        works = (work for work, on_nccl in list(self._latest.values()) if not on_nccl)
-        return self._is_launching or any(map(torch_compat.has_failed, works))
+        return self._is_launching or self.waits.has_gloo_failed()
 
     def _watch(self, group: dist.ProcessGroup, backend: str, ranks: tuple[int, ...]) -> None:
         subgroup = Subgroup(group.group_name, ranks, group.rank(), Backends.named(backend))
@@ -66,9 +61,10 @@ class NativeCalls:
         router, backends, is_alone = self._router, subgroup.backends, len(ranks) == 1
         uses_nccl, uses_gloo, weights = backends.uses_nccl, backends.uses_gloo, _Weights(subgroup)
         on_nccl = is_followed = False
+        mark: Mark = None
 
         def before(call: Any) -> None:
-            nonlocal on_nccl, is_followed
+            nonlocal on_nccl, is_followed, mark
             name, flow = _kind_of(call.name)
             is_followed = False
             if flow is None:
@@ -82,17 +78,19 @@ class NativeCalls:
             self.balance += weights.of(flow, call.root)
             on_nccl = uses_nccl and (not uses_gloo or _is_on_gpu(call))
             # A graph's replays pass no hook, so nothing of the lane's may become a part of one.
-            if on_nccl and torch.cuda.is_current_stream_capturing():
+            if on_nccl and (self._is_in_batch or torch.cuda.is_current_stream_capturing()):
                 return
-            if on_nccl and not self._is_in_batch:
+            if on_nccl:
                 router.before_launch()
-            self._host.count_collective()
+                mark = self.waits.mark()
             is_followed = self._is_launching = True
 
         def after(call: Any) -> None:
             self._is_launching = False
-            if is_followed and not self._is_in_batch and (work := call.work) is not None:
-                self._latest[subgroup.name] = work, on_nccl
+            if is_followed and on_nccl:
+                self.waits.follow_on_gpu(subgroup.name, mark, call.work)
+            elif is_followed:
+                self.waits.follow_on_cpu(subgroup.name, call.work)
 
         group.register_pre_hook(_HOOK_ID, before)
         group.register_post_hook(_HOOK_ID, after)
@@ -103,7 +101,7 @@ class NativeCalls:
         def start_batch(group: dist.ProcessGroup, device: torch.device) -> None:
             if _launches_on_nccl(native_subgroups.get(group), device):
                 self._router.before_launch()
-                self._is_in_batch = True
+                self._is_in_batch, self._batch_mark = True, self.waits.mark()
             start(group, device)
 
         return start_batch
@@ -112,8 +110,9 @@ class NativeCalls:
         def end_batch(group: dist.ProcessGroup, device: torch.device) -> Any:
             is_followed = group in native_subgroups and self._is_in_batch
             self._is_in_batch &= not is_followed
-            if (work := end(group, device)) is not None and is_followed:
-                self._latest[group.group_name] = work, True
+            work = end(group, device)
+            if is_followed:
+                self.waits.follow_on_gpu(group.group_name, self._batch_mark, work)
             return work
 
         return end_batch
@@ -136,31 +135,6 @@ class NativeCalls:
             return GuardedWork(work, lambda timeout: (work.wait(timeout), on_done())[0])
 
         return reducing
-
-    def _report_waits(self) -> None:
-        """A rank waits for as long as a collective that it has launched has not ended."""
-        if self._router.gpu is not None:
-            torch.cuda.set_device(self._router.gpu)
-        was_waiting = False
-        while not exiting.wait(_POLL_S):
-            is_waiting = False
-            # After a device error every query raises. The training loop meets that error too.
-            with suppress(RuntimeError):
-                is_waiting = any([self._is_pending(name) for name in list(self._latest)])
-            if is_waiting != was_waiting:
-                was_waiting = is_waiting
-                (self._host.begin_wait if is_waiting else self._host.end_wait)()
-
-    def _is_pending(self, name: str) -> bool:
-        work, on_nccl = latest = self._latest[name]
-        if on_nccl and not self.may_ask_gpu:
-            return False
-        if not work.is_completed():
-            return True
-        # A work keeps its tensors alive.
-        if (on_nccl or not torch_compat.has_failed(work)) and self._latest[name] is latest:
-            del self._latest[name]
-        return False
 
     def _unhook(self) -> None:
         """PyTorch would free the hooks when the interpreter has gone."""

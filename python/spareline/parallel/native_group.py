@@ -84,7 +84,7 @@ class NativeGroup(ReplicaGroup):
                 f"the model is on {device}, but the process groups are on {self.router.gpu}",
                 "pass the model's GPU as spareline.init_process_group(device_id=...)",
             )
-        self._calls.may_ask_gpu = True
+        self._calls.waits.may_ask_gpu = True
         return super().end_setup(device)
 
     def rendezvous(self, members: GroupMembers, *, needs_warmup: bool) -> bool:

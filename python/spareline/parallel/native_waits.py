@@ -1,0 +1,96 @@
+"""Tells the failure detector when this rank waits for others in a native collective.
+
+Spareline does not see the script wait. So a rank counts as waiting from when it has reached a
+collective until that has ended, and the rank at fault is the one that hardly ever waits. A CPU
+reaches a collective by launching it. A GPU lags behind its launches, so it gets an event before each:
+
+    the stream    kernels ── mark ── collective ── kernels
+"""
+
+from collections import defaultdict, deque
+from contextlib import suppress
+from typing import TypeAlias
+
+import torch
+import torch.distributed as dist
+
+from spareline import torch_compat
+from spareline._native import Host
+from spareline.background import exiting, in_background
+
+_POLL_S = 0.01
+
+Mark: TypeAlias = "torch.cuda.Event | None"
+
+
+class NativeWaits:
+    def __init__(self, host: Host, gpu: torch.device | None) -> None:
+        self._host, self._gpu = host, gpu
+        #: To ask a GPU about an event would break a CUDA graph that the set-up captures.
+        self.may_ask_gpu = False
+        #: By process group, the collectives on NCCL that were not seen to end.
+        self._on_gpu: defaultdict[str, deque[tuple[torch.cuda.Event, dist.Work]]]
+        self._on_gpu = defaultdict(deque)
+        #: Only the latest on Gloo, where a send that nobody waits for never counts as ended.
+        self._on_cpu: defaultdict[str, deque[dist.Work]] = defaultdict(lambda: deque(maxlen=1))
+        #: To record an event again is cheaper than to create one, and so is to look up a stream.
+        self._spare: list[torch.cuda.Event] = []
+        self._streams: dict[int, torch.cuda.Stream] = {}
+        in_background("native waits", self._watch)
+
+    def mark(self) -> Mark:
+        """Comes just before a launch on NCCL."""
+        if self._gpu is None or not self.may_ask_gpu:
+            return None
+        handle = torch_compat.current_stream_handle(self._gpu.index)
+        if (stream := self._streams.get(handle)) is None:
+            stream = self._streams[handle] = torch.cuda.current_stream(self._gpu)
+        try:
+            event = self._spare.pop()
+        except IndexError:
+            event = torch.cuda.Event()
+        event.record(stream)
+        return event
+
+    def follow_on_gpu(self, group: str, mark: Mark, work: dist.Work | None) -> None:
+        if mark is not None and work is not None:
+            self._on_gpu[group].append((mark, work))
+
+    def follow_on_cpu(self, group: str, work: dist.Work | None) -> None:
+        self._host.count_collective()
+        if work is not None:
+            self._on_cpu[group].append(work)
+
+    def has_gloo_failed(self) -> bool:
+        latest = (work for works in list(self._on_cpu.values()) for work in works.copy())
+        return any(map(torch_compat.has_failed, latest))
+
+    def _watch(self) -> None:
+        if self._gpu is not None:
+            torch.cuda.set_device(self._gpu)
+        was_waiting = False
+        while not exiting.wait(_POLL_S):
+            is_waiting = any([*map(_waits_on_cpu, list(self._on_cpu.values()))])
+            # After a device error every query raises. The training loop meets that error too.
+            with suppress(RuntimeError):
+                is_waiting |= any([*map(self._waits_on_gpu, list(self._on_gpu.values()))])
+            if is_waiting != was_waiting:
+                was_waiting = is_waiting
+                (self._host.begin_wait if is_waiting else self._host.end_wait)()
+
+    def _waits_on_gpu(self, launched: deque[tuple[torch.cuda.Event, dist.Work]]) -> bool:
+        while launched and launched[0][1].is_completed():
+            self._spare.append(launched.popleft()[0])
+            self._host.count_collective()
+        return bool(launched) and launched[0][0].query()
+
+
+def _waits_on_cpu(latest: deque[dist.Work]) -> bool:
+    for work in latest.copy():
+        if not work.is_completed():
+            return True
+        # A work keeps its tensors alive. Another may have taken its place by now.
+        if not torch_compat.has_failed(work):
+            with suppress(ValueError):
+                latest.remove(work)
+    return False
