@@ -114,6 +114,8 @@ pub struct Shape {
     pub needs_group: Option<NeedsGroup>,
     /// Whether those collectives are PyTorch's own, which connect once and cannot be aborted.
     pub has_native_groups: bool,
+    /// How long a process that starts over takes until its successor joins.
+    pub restart_time: Duration,
     pub determinism: Determinism,
     pub script: Option<Script>,
 }
@@ -161,6 +163,7 @@ impl Shape {
             has_collectives: false,
             needs_group: None,
             has_native_groups: false,
+            restart_time: secs(5),
             determinism: Determinism::Always,
             script: None,
         }
@@ -211,6 +214,7 @@ impl Shape {
             has_collectives: rng.chance(0.35),
             needs_group: None,
             has_native_groups: false,
+            restart_time: ms(100),
             meeting_time: rng.between(ms(100), secs(3)) * u32::from(rng.chance(0.1)),
             sum_files_max: None,
             sum_sync_time: match rng.within(1..=10) {

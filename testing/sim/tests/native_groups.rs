@@ -118,6 +118,22 @@ fn the_rank_that_hangs_is_replaced_and_becomes_a_spare_with_a_new_process() {
     }
 }
 
+/// A save would be asked for at once if the sums on the mates' disks counted as lost.
+#[test]
+fn the_disks_of_hosts_that_start_over_count_as_absent() {
+    let mut shape = native(3, 3);
+    shape.spec.checkpoint_every_steps = 1000;
+    let mut world = training(shape, 0);
+    let [node, other] = ["g0r0", "g0r2"].map(|it| holder(&world, it));
+    world.inflict(Fault::DeadPath { node, to: vec![other] }, Duration::from_secs(22));
+    let has_saved = |it: &World| it.run_state().unwrap().replay_start() > Step(8);
+    assert_eq!(recover(&mut world).restarts, 3);
+    assert!(!has_saved(&world));
+    // A machine that is lost gets no such time.
+    kill(&mut world, "g0r1", true, FOR_GOOD);
+    assert_eq!(world.run_until(Duration::from_secs(5), has_saved), Ok(true));
+}
+
 #[test]
 fn a_group_whose_ranks_all_wait_starts_again_and_nobody_loses_a_slot() {
     let mut world = training(native(3, 3), 0);

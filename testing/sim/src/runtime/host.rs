@@ -229,7 +229,7 @@ impl World {
             Effect::StartOver(reason) => {
                 self.trace_summary(|world| format!("{} starts over: {reason}", world.name(node)));
                 self.after(Duration::ZERO, node, Local::Exit);
-                self.event_queue.add(self.now + ms(5000), SimEvent::Start(node));
+                self.event_queue.add(self.now + self.shape.restart_time, SimEvent::Start(node));
             }
             Effect::SumSettled(step) => {
                 self.check_script_waited(node, spareline_protocol::Step(step))

@@ -5,7 +5,10 @@ use spareline_host_core::{Event, Task, TieNews};
 use spareline_protocol::Peer;
 
 use super::trainer::is_same_call;
-use crate::{state::node::Node, world::World};
+use crate::{
+    state::{node::Node, trainer::Running},
+    world::World,
+};
 
 impl World {
     pub(super) fn awaits_new_processes(&self, node: Node) -> bool {
@@ -18,6 +21,13 @@ impl World {
     }
 
     pub(super) fn tie_if_all_are_new(&mut self, node: Node) {
+        let rank = self.hosts[node.0].machine.as_ref().and_then(|it| Some(it.group()?.slot.rank));
+        if let Some(Running { task: Task::Prepare { slot, .. }, .. }) =
+            self.hosts[node.0].trainer.running
+            && rank != Some(slot.rank)
+        {
+            return self.tell_later(node, Event::StartOver("it no longer has its rank".into()));
+        }
         let peers = self.group_peers(node);
         let is_waiting = |&peer: &Peer| {
             let other = Self::node_of(peer);

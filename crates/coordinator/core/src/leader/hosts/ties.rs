@@ -81,12 +81,13 @@ impl View<'_> {
         self.session(host).report.activity.waits_for == Some(Blocker::Collective)
     }
 
-    /// Whether the host was found to be late, and has yet to get on to its group's next meeting.
+    /// Whether the host was found to be late, and is still at work of its own.
     fn holds_up_its_group(&self, host: HostId) -> bool {
         use HostPhase::{Idle, Rendezvous, Resync, Transfer};
         let phase = self.session(host).report.activity.phase;
         matches!(self.run_state.assignments().host(host).blamed, Some(Cause::Late | Cause::Hung))
             && !matches!(phase, Idle | Rendezvous | Resync | Transfer)
+            && !self.waits_for_its_group(host)
     }
 
     /// Whether the host may be stuck only because of another rank of its absent group.
@@ -95,7 +96,8 @@ impl View<'_> {
             && (self.waits_for_its_group(host) || self.is_left_by_its_group(host))
     }
 
-    fn is_tied_standby(&self, host: HostId) -> bool {
+    /// Whether the host is tied to a group that is out, and was not found to be the reason.
+    pub(crate) fn is_tied_standby(&self, host: HostId) -> bool {
         self.ties(host) != Ties::Loose && !self.participates(host) && !self.holds_up_its_group(host)
     }
 

@@ -121,6 +121,7 @@ impl View<'_> {
         };
         self.activity(host).cancelled_for.is_some()
             && self.time_to_end_late_pass(host).is_some()
+            && !self.is_tied_standby(host)
             && members().any(goes_on)
             && !members().any(has_had_late_max)
     }
