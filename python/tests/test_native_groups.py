@@ -99,15 +99,24 @@ def test_fsdp_gives_plain_pytorchs_weights_through_kills(cluster: Cluster, devic
     finish(cluster, "fsdp", device)
 
 
-@DEVICES
-def test_the_rank_that_freezes_or_hangs_is_the_one_to_be_replaced(cluster: Cluster, device: str):
-    start(cluster, "fsdp", device)
+def test_the_rank_that_freezes_or_hangs_is_the_one_to_be_replaced(cluster: Cluster):
+    start(cluster, "fsdp", "cpu")
     with restarting(cluster, 0, 0) as (_, zombie):
         os.kill(zombie, SIGSTOP)
     os.kill(zombie, SIGCONT)
     with restarting(cluster, 1, 1) as (name, _):
         (cluster.out / f"{name}.hang").touch()
-    finish(cluster, "fsdp", device)
+    finish(cluster, "fsdp", "cpu")
+
+
+@ON_FAKE_GPU
+def test_a_slow_gpu_and_a_hung_one_are_traced_through_native_collectives(cluster: Cluster):
+    start(cluster, "fsdp", "cuda")
+    # If all ranks looked alike, the leader's guess could be right for only one of these.
+    for kind, group, rank in ("gpu-slow", 1, 0), ("gpu-hang", 0, 1):
+        with restarting(cluster, group, rank) as (_, pid):
+            (cluster.out / f"{kind}-{pid}").write_text("3000")
+    finish(cluster, "fsdp", "cuda")
 
 
 @pytest.mark.e2e

@@ -90,7 +90,7 @@ class NativeCalls:
             if is_followed and on_nccl:
                 self.waits.follow_on_gpu(subgroup.name, mark, call.work)
             elif is_followed:
-                self.waits.follow_on_cpu(subgroup.name, call.work)
+                self.waits.follow_on_cpu(subgroup.name, _kind_of(call.name)[0], call.work)
 
         group.register_pre_hook(_HOOK_ID, before)
         group.register_post_hook(_HOOK_ID, after)

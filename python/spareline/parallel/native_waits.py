@@ -1,6 +1,6 @@
 """Tells the failure detector when this rank waits for others in a native collective.
 
-Spareline does not see the script wait. So a rank counts as waiting from when it has reached a
+Spareline seldom sees the script wait. So a rank counts as waiting from when it has reached a
 collective until that has ended, and the rank at fault is the one that hardly ever waits. A CPU
 reaches a collective by launching it. A GPU lags behind its launches, so it gets an event before each:
 
@@ -8,8 +8,10 @@ reaches a collective by launching it. A GPU lags behind its launches, so it gets
 """
 
 from collections import defaultdict, deque
+from collections.abc import Callable
 from contextlib import suppress
-from typing import TypeAlias
+from typing import Any, TypeAlias
+from weakref import WeakSet
 
 import torch
 import torch.distributed as dist
@@ -33,9 +35,14 @@ class NativeWaits:
         self._on_gpu = defaultdict(deque)
         #: Only the latest on Gloo, where a send that nobody waits for never counts as ended.
         self._on_cpu: defaultdict[str, deque[dist.Work]] = defaultdict(lambda: deque(maxlen=1))
+        #: Gloo's works for as long as the script has them, and whether a wait for one has raised.
+        self._of_script: WeakSet[dist.Work] = WeakSet()
+        self._has_wait_failed = False
+        self._unpolled: dist.Work | None = None
         #: To record an event again is cheaper than to create one, and so is to look up a stream.
         self._spare: list[torch.cuda.Event] = []
         self._streams: dict[int, torch.cuda.Stream] = {}
+        dist.Work.wait = self._reporting(dist.Work.wait)  # type: ignore[method-assign]
         in_background("native waits", self._watch)
 
     def mark(self) -> Mark:
@@ -56,14 +63,38 @@ class NativeWaits:
         if mark is not None and work is not None:
             self._on_gpu[group].append((mark, work))
 
-    def follow_on_cpu(self, group: str, work: dist.Work | None) -> None:
+    def follow_on_cpu(self, group: str, name: str, work: dist.Work | None) -> None:
         self._host.count_collective()
-        if work is not None:
+        if work is None:
+            return
+        self._of_script.add(work)
+        # Gloo's reduce-scatter never counts as ended. It is kept only until the script has it.
+        if name.startswith("reduce_scatter"):
+            self._unpolled = work
+        else:
             self._on_cpu[group].append(work)
 
     def has_gloo_failed(self) -> bool:
         latest = (work for works in list(self._on_cpu.values()) for work in works.copy())
-        return any(map(torch_compat.has_failed, latest))
+        return self._has_wait_failed or any(map(torch_compat.has_failed, latest))
+
+    def _reporting(self, wait: Callable[..., bool]) -> Any:
+        """Python's waits for Gloo can be seen. Those of C++ code show only in a poll."""
+
+        def reported_wait(work: dist.Work, *args: Any, **kwargs: Any) -> bool:
+            if work not in self._of_script:
+                return wait(work, *args, **kwargs)
+            self._unpolled = None
+            self._host.begin_wait()
+            try:
+                return wait(work, *args, **kwargs)
+            except RuntimeError:
+                self._has_wait_failed = True
+                raise
+            finally:
+                self._host.end_wait()
+
+        return reported_wait
 
     def _watch(self) -> None:
         if self._gpu is not None:

@@ -118,6 +118,16 @@ fn the_rank_that_hangs_is_replaced_and_becomes_a_spare_with_a_new_process() {
     }
 }
 
+#[test]
+fn a_slow_rank_makes_way_for_a_spare_even_if_only_one_group_is_left_meanwhile() {
+    let mut shape = native(2, 2);
+    shape.spec.timeouts.late_min = Duration::from_secs(10);
+    let mut world = training(shape, 0);
+    world.inflict(Fault::Slow(holder(&world, "g1r1"), 3), FOR_GOOD);
+    let strikes = strikes("g1r1", &[Cause::Slow]);
+    assert_eq!(recover(&mut world), Costs { strikes, lost_slots: 1, restarts: 2, restores: 0 });
+}
+
 /// A save would be asked for at once if the sums on the mates' disks counted as lost.
 #[test]
 fn the_disks_of_hosts_that_start_over_count_as_absent() {

@@ -11,7 +11,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::{GroupSet, Slot, Timeouts, TroubleKind};
+use spareline_protocol::{GroupSet, NeedsGroup, Slot, Timeouts, TroubleKind};
 
 use super::detector::{Severity, Stragglers, Suspicion, blocking_silence};
 use crate::{
@@ -97,6 +97,12 @@ pub(crate) fn evict_stragglers(
         } else if membership.participants.len() > kept
             && (worth_it.contains(slot.group) || can_swap())
         {
+            evict(view, membership, fault);
+        } else if view.needs_group(fault.host) != NeedsGroup::ToCompute
+            && membership.participants.len() > view.quorum() + returning
+            && can_swap()
+        {
+            // No spare can get ready for this slot while its group trains.
             evict(view, membership, fault);
         }
     }
