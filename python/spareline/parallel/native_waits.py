@@ -2,7 +2,7 @@
 
 Spareline seldom sees the script wait. So a rank counts as waiting from when it has reached a
 collective until that has ended, and the rank at fault is the one that hardly ever waits. A CPU
-reaches a collective by launching it. A GPU lags behind its launches, so it gets an event before each:
+reaches a collective by launching it. A GPU lags behind, so it gets an event before each:
 
     the stream    kernels ── mark ── collective ── kernels
 """
