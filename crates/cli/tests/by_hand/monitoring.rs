@@ -43,9 +43,12 @@ fn every_coordinator_s_page_tells_of_a_fault() {
     eventually("the leader's metrics have the eviction and the step's phases", || {
         let mut scrapes = COORDINATORS.into_iter().filter_map(|name| cluster.get(name, "/metrics"));
         scrapes.find(|(_, text)| {
-            let has =
-                |series: &str| text.lines().any(|it| it.contains(series) && !it.ends_with(" 0"));
-            [r#"cause="closed""#, r#"phase="compute""#, "commit_seconds_count"].into_iter().all(has)
+            let has = |series: &str| {
+                text.lines().any(|it| {
+                    it.contains(series) && ![" 0", " 0.0"].iter().any(|zero| it.ends_with(zero))
+                })
+            };
+            [r#"cause="closed""#, r#"phase="pass""#, "commit_seconds_count"].into_iter().all(has)
         })
     });
     for name in COORDINATORS {
