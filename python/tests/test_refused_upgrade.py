@@ -15,7 +15,9 @@ def contents(folder: Path) -> dict[Path, bytes]:
 
 def test_a_refused_upgrade_changes_no_file(tmp_path: Path):
     with tarfile.open(ARCHIVE) as archive:
-        archive.extractall(tmp_path, filter="tar")
+        # Debian 12 has Python 3.11.2, whose `extractall` takes no filter.
+        archive.extraction_filter = getattr(tarfile, "tar_filter", None)
+        archive.extractall(tmp_path)
     (stopped,) = tmp_path.glob("*/nodes/c1/stopped.cbor")
     stopped.unlink()  # As if that coordinator had been killed.
     before = contents(run := stopped.parents[2])

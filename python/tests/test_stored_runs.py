@@ -19,7 +19,9 @@ RUNS = sorted(path.name.removesuffix(".tar.xz") for path in FOLDER.glob("*.tar.x
 
 def unpack(cluster: Cluster, name: str) -> dict:
     with tarfile.open(FOLDER / f"{name}.tar.xz") as archive:
-        archive.extractall(cluster.out, filter="tar")
+        # Debian 12 has Python 3.11.2, whose `extractall` takes no filter.
+        archive.extraction_filter = getattr(tarfile, "tar_filter", None)
+        archive.extractall(cluster.out)
     return json.loads((cluster.out / "known.json").read_text())
 
 
