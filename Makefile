@@ -19,6 +19,9 @@ CARGO_TEST := $(PYO3) cargo test $(WORKSPACE)
 # python/tests/conftest.py chooses the number of processes, and the order of the tests.
 PYTEST := SPARELINE_PROGRAM=$(TARGET)/debug/spareline \
 	pytest --numprocesses=auto --maxprocesses=16 --dist=load --maxschedchunk=1
+# The suites of `make test` take their cores from one pool. See testing/cores/README.md.
+ON_CORES := testing/cores/cores.py
+OWN_CORES := --override-ini=pythonpath=testing/cores -p pytest_cores --durations=10
 # torchtitan needs older versions of some libraries than the other tests do. They are kept here,
 # and take precedence in its tests only.
 TORCHTITAN := $(CURDIR)/$(VENV)/torchtitan
@@ -27,10 +30,9 @@ TORCHTITAN_TESTS := --disable-plugin-autoload -p xdist python/tests/test_torchti
 MEGATRON := $(CURDIR)/$(VENV)/megatron
 ON_MEGATRON := PYTHONPATH=$(MEGATRON) TORCHDYNAMO_DISABLE=1 testing/fakegpu/run env
 MEGATRON_TESTS := python/tests/test_megatron.py python/tests/test_torchao.py
-IS_LARGE_MACHINE := $(shell test $$(nproc) -ge 24 && echo yes)
 # The tests with "cuda" or "gpu" in their names run on a model of CUDA and NCCL.
-FAKEGPU_TESTS := testing/fakegpu/run env $(PYTEST) --maxprocesses=8 -k 'cuda or gpu' \
-	testing/fakegpu python/tests
+FAKEGPU_TESTS := testing/fakegpu/run env $(PYTEST) $(OWN_CORES) --maxprocesses=8 \
+	-k 'cuda or gpu' testing/fakegpu python/tests
 CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	python -c 'import sys, torch; sys.exit(not torch.version.cuda)'
 
@@ -39,7 +41,8 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	test-outside-pytorch test-fakegpu-full test-fakegpu-soak test-older-torch test-struck-loops \
 	test-open-bugs test-fixed-bugs test-promises test-promises-short test-older-torch-short \
 	test-ports test-wheel fuzz build extension release environments wheel docs lint licenses \
-	advisories format golden test-kubernetes test-stores test-simulated test-megatron test-megatron-full
+	advisories format golden test-kubernetes test-stores test-simulated test-megatron \
+	test-megatron-full test-drills test-units fakegpu lint-rust lint-python
 
 quick: build extension
 	$(MAKE) --jobs=3 --keep-going --output-sync --old-file=extension lint quick-rust quick-python
@@ -54,22 +57,31 @@ quick-rust:
 quick-python: extension
 	$(PYTEST) --quiet -rfE --numprocesses=$$(nproc) -m 'not e2e or quick' python/tests
 
-test: build extension $(TORCHTITAN)/.ready $(MEGATRON)/.ready
-# The two patterns match all but `simulated`.
-	$(CARGO_TEST) --no-fail-fast --lib --bins --test '[!s]*' --test 's[!i]*'
-	$(CARGO_TEST) --no-fail-fast --doc
-	$(MAKE) --jobs=2 --old-file=build --old-file=extension --output-sync test-python test-simulated
-# Each of these ends with a few long runs, which leave most of a large machine idle.
-	$(MAKE) --jobs=$(if $(IS_LARGE_MACHINE),4,1) --old-file=build --old-file=extension --output-sync \
-		test-fakegpu test-torchtitan test-megatron test-deploy
+# Those with the longest tests come first.
+SUITES := test-fakegpu test-torchtitan test-megatron test-python test-drills test-units \
+	test-deploy test-simulated
+test: build extension fakegpu $(TORCHTITAN)/.ready $(MEGATRON)/.ready
+	testing/cores/side-by-side $(MORE_SUITES) $(SUITES)
 
 # The Rust tests start an S3 server from the environment.
 test-rust: build $(VENV)/.ready
 	$(CARGO_TEST) --no-fail-fast
 
-# These have no deadlines, so they can take the cores that other tests leave idle.
+# The Rust tests of real processes.
+test-drills: build $(VENV)/.ready
+	$(CARGO_TEST) --no-fail-fast --test drill --test by_hand \
+		--config 'target."cfg(unix)".runner = "testing/cores/each_rust_test.py 2"'
+
+# All of Cargo's test programs but the three that have their own targets.
+OTHER_RUST_TESTS = $(addprefix --test=,$(shell cargo metadata --no-deps --format-version=1 | \
+	grep -oP '"kind":\["test"\].*?"name":"\K[^"]+' | grep -vxE 'by_hand|drill|simulated'))
+test-units: build $(VENV)/.ready
+	$(ON_CORES) 4 sh -c '$(CARGO_TEST) --no-fail-fast --lib --bins $(OTHER_RUST_TESTS); \
+		status=$$?; $(CARGO_TEST) --no-fail-fast --doc && exit $$status'
+
+# These have no deadlines, so they run only while a core has nothing else to do.
 test-simulated: build
-	nice -n 19 env $(CARGO_TEST) --test simulated
+	chrt --idle 0 env $(CARGO_TEST) --test simulated
 
 # Buckets on real servers. It needs `minio`, from conda-forge's minio-server, and npm's `azurite`.
 test-stores: build
@@ -77,7 +89,7 @@ test-stores: build
 
 TESTS ?= python/tests
 test-python: extension
-	$(PYTEST) $(TESTS)
+	$(PYTEST) $(OWN_CORES) $(TESTS)
 
 test-fakegpu: extension
 	if $(CAN_FAKE_A_GPU); then $(FAKEGPU_TESTS); else \
@@ -104,7 +116,7 @@ test-older-torch:
 
 test-older-torch-short:
 	$(ON_OLDER_TORCH) test-python \
-		TESTS='$(addprefix python/tests/test_,torch_compat.py parallel.py loop.py tcp_store.py)'
+		TESTS='-n2 $(addprefix python/tests/test_,torch_compat.py parallel.py loop.py tcp_store.py)'
 
 # Dead and slow ports on the gradients' network, each in a network namespace.
 test-ports: extension
@@ -132,15 +144,15 @@ test-random: extension
 	SEEDS=$(SEEDS) $(PYTEST) --maxprocesses=3 python/tests/test_random_runs.py
 
 test-torchtitan: extension $(TORCHTITAN)/.ready
-	PYTHONPATH=$(TORCHTITAN) $(PYTEST) --maxprocesses=$(if $(IS_LARGE_MACHINE),3,2) \
-		$(TORCHTITAN_TESTS)
+	PYTHONPATH=$(TORCHTITAN) $(PYTEST) $(OWN_CORES) --maxprocesses=4 $(TORCHTITAN_TESTS)
 
 # Every layout, with three groups. It prints how far each is from plain torchtitan.
 test-torchtitan-full: extension $(TORCHTITAN)/.ready
 	PYTHONPATH=$(TORCHTITAN) FULL_FAULTS=1 pytest -rP --show-capture=stdout $(TORCHTITAN_TESTS)
 
 test-megatron: extension $(MEGATRON)/.ready
-	if $(CAN_FAKE_A_GPU); then $(ON_MEGATRON) $(PYTEST) --maxprocesses=2 $(MEGATRON_TESTS); \
+	if $(CAN_FAKE_A_GPU); then \
+		$(ON_MEGATRON) $(PYTEST) $(OWN_CORES) --maxprocesses=3 $(MEGATRON_TESTS); \
 		else echo "SKIPPED: Megatron needs the fake GPU"; test -z "$$CI"; fi
 
 # Every layout, a blackout, a rewind and a change of layout. It prints how far each is from Megatron.
@@ -148,7 +160,7 @@ test-megatron-full: extension $(MEGATRON)/.ready
 	$(ON_MEGATRON) FULL_FAULTS=1 pytest -rP --show-capture=stdout $(MEGATRON_TESTS)
 
 test-deploy: build extension
-	$(PYTEST) --maxprocesses=8 deploy/tests
+	$(PYTEST) $(OWN_CORES) --maxprocesses=3 deploy/tests
 
 # The Helm chart on real pods, in about 15 minutes. testing/kubernetes/README.md says what it needs.
 test-kubernetes: extension
@@ -157,14 +169,14 @@ test-kubernetes: extension
 # A second checker, which sees the command only from outside. Stalls that depend on the machine's
 # load are printed, and only a broken promise fails.
 test-outside: release $(VENV)/.ready
-	python testing/outside/audit.py --jobs $$(nproc) --only-breaches \
-		--program $(TARGET)/release/spareline
+	cores=$$((($$(nproc) + 6) / 4)) && $(ON_CORES) $$cores python testing/outside/audit.py \
+		--jobs $$((cores * 3 / 2)) --only-breaches --program $(TARGET)/release/spareline
 
-# The slow tests of real processes, with about three cores for each. An open bug is marked `xfail`.
+# The slow tests of real processes. An open bug is marked `xfail`.
 BUG_CASES = SPARELINE_PROGRAM=$(abspath $(TARGET))/release/spareline \
-	pytest --numprocesses=$$((($$(nproc) + 2) / 3)) --dist=load --maxschedchunk=1 python/tests/slow
+	pytest --numprocesses=auto --dist=load --maxschedchunk=1 $(OWN_CORES) python/tests/slow
 test-open-bugs: extension release environments
-	$(BUG_CASES) python/tests/open_bugs -m xfail
+	$(BUG_CASES) python/tests/open_bugs --maxprocesses=3 -m xfail
 
 test-fixed-bugs: extension release environments
 	$(BUG_CASES) -m 'not xfail'
@@ -179,7 +191,7 @@ test-promises: extension release
 
 # Four seeds with simulated hosts, in which only the bugs that are still open may break a promise.
 test-promises-short: release $(VENV)/.ready
-	SPARELINE_PROGRAM=$(TARGET)/release/spareline python testing/promises/short.py
+	SPARELINE_PROGRAM=$(TARGET)/release/spareline $(ON_CORES) 4 python testing/promises/short.py
 
 # The audit from outside for PyTorch runs, on CPUs and on the fake GPU. Each run takes a few minutes.
 test-outside-pytorch: extension
@@ -220,16 +232,20 @@ release:
 	$(PYO3) cargo build --release --locked --package spareline-cli --package spareline-python \
 		--features spareline-python/bindings --bin spareline
 
-environments: $(TORCHTITAN)/.ready $(MEGATRON)/.ready
+# Compiles the fake GPU, which would otherwise happen beside the first tests.
+fakegpu: $(VENV)/.ready
+	if $(CAN_FAKE_A_GPU); then testing/fakegpu/run true; fi
+
+environments: fakegpu $(TORCHTITAN)/.ready $(MEGATRON)/.ready
 	$(ON_OLDER_TORCH) $(VENV)/torch-$(TORCH_VERSION)/.ready
 
 # The other tests use the source tree. This one installs the package as a user does.
 test-wheel: release $(VENV)/.ready
 	rm -rf $(TARGET)/wheel-test
-	maturin build --release --locked --out $(TARGET)/wheel-test
+	$(ON_CORES) 2 maturin build --release --locked --out $(TARGET)/wheel-test
 	uv pip install --quiet --target $(TARGET)/wheel-test/site $(TARGET)/wheel-test/*.whl
-	export PYTHONPATH=$(abspath $(TARGET))/wheel-test/site && $$PYTHONPATH/bin/spareline run \
-		--groups 2 --dir $(TARGET)/wheel-test/run examples/gpt.py --steps 5
+	export PYTHONPATH=$(abspath $(TARGET))/wheel-test/site && $(ON_CORES) 3 \
+		$$PYTHONPATH/bin/spareline run --groups 2 --dir $(TARGET)/wheel-test/run examples/gpt.py --steps 5
 
 # One wheel for Python 3.11 and later, on any Linux with glibc 2.28 or later. Zig links it.
 wheel:
@@ -246,9 +262,13 @@ docs:
 	target/docs/tools/bin/pip install --quiet 'zensical<0.2' 'mkdocstrings-python<3' ruff
 	target/docs/tools/bin/zensical build --strict --clean
 
-lint: $(VENV)/.ready
+lint: lint-rust lint-python
+
+lint-rust:
 	cargo fmt --all --check
 	$(PYO3) cargo clippy $(WORKSPACE) --all-targets -- -D warnings
+
+lint-python: $(VENV)/.ready
 	ruff format --check
 	ruff check
 	mypy

@@ -431,6 +431,7 @@ KNOWN_44 = pytest.mark.xfail(reason="known-44", raises=AssertionError, strict=Tr
         in_full("16 path-1-13 path-0-5 path-0-6 --mesh-width 4", {"1": [13], "13": [1]}),
     ],
 )
+@pytest.mark.e2e
 def test_a_probe_among_many_gpus_names_the_dead_paths(arguments: str, expected: dict):
     command = [sys.executable, HERE / "probe_script.py", *arguments.split()]
     printed = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout

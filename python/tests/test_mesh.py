@@ -226,6 +226,7 @@ runpy.run_path("{EXAMPLE}", run_name="__main__")
 """
 
 
+@pytest.mark.e2e
 def test_a_checkpoint_moves_between_layouts_and_formats(tmp_path: Path):
     """A step at a learning rate of 0 changes no weight, so both runs must end alike."""
     exports, origin = [], ""

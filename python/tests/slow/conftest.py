@@ -1,4 +1,4 @@
-"""Runs each test in a pytest of its own, with its own namespaces and its worker's cores."""
+"""Runs each test in a pytest of its own, with its own namespaces."""
 
 import os
 import subprocess
@@ -21,14 +21,6 @@ def lab(tmp_path):
         yield lab
 
 
-def own_cores() -> str:
-    """A share of the cores for each of pytest's workers, since many tests measure a stall."""
-    cores = sorted(os.sched_getaffinity(0))
-    shares = min(max(1, len(cores) // 2), int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1")))
-    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    return ",".join(map(str, cores[worker % shares :: shares]))
-
-
 def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
     if FOLDER in os.environ:
         return None
@@ -40,7 +32,7 @@ def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
     command = [sys.executable, "-m", "pytest", f"--confcutdir={Path(__file__).parent}", "-qs"]
     command += ["--disable-plugin-autoload", "-pno:cacheprovider", f"--basetemp={folder / 'tmp'}"]
     done = subprocess.run(
-        ["taskset", "--cpu-list", own_cores(), *ISOLATED, *command, pyfuncitem.nodeid],
+        [*ISOLATED, *command, pyfuncitem.nodeid],
         cwd=pyfuncitem.config.rootpath,
         env=os.environ
         | {FOLDER: str(folder), "HF_HOME": str(folder / "hf"), "HF_HUB_OFFLINE": "1"},
