@@ -56,4 +56,19 @@ At 48 groups of 512 scripted workers, with syncs of 10 to 20 ms that all end aft
 
 In the simulator, one disk with syncs of 250 ms adds under 5 ms to steps of 1 s and of 50 ms, with and without leads, and the durable step stays within two of the committed one.
 
-**What is left.** A run of two groups has no third disk for the stripe, so with short steps its steps become durable only with checkpoints. A keeper that is a spare does not vote, so its sender still waits for its disk.
+**What is left.** A keeper that is a spare does not vote, so its sender still waits for its disk.
+
+## Where the first version cost durability
+
+We ran 860 simulated cases on this code and on its parent: 1 to 5 groups, 1 to 4 ranks, steps of 0.1 s and 1 s, with and without halves, and one or two slow, full or hung disks.
+The figure is how many steps the durable step lagged at most, some time after the fault. No committed step was at risk from a power cut alone, but a lost disk on top would have cost those steps.
+
+| Case | Parent | First version | Now | The rule |
+|---|--:|--:|--:|---|
+| 2 groups, steps of 0.1 s, one sync of 250 ms | 1 | 27 | 1 | A disk is passed over only if two others can replace it |
+| The same with 2 ranks and halves | 1 or 25 | 297 | 1 | The same |
+| 3 groups, steps of 1 s, one sync of 0.7 s for each half | 1 | 15 | at most 4 | A disk that skips a file again after it had recovered loses its stripe |
+| 3 groups of 2 ranks with halves, one full disk | 1, or about 300 if it was a keeper's | 307 | at most 4 | The leader names a keeper in another group |
+
+Halves had made the last case the usual one, since both hosts of a pair now send to their groups' other rank.
+The first rule has a price. With two groups and one sync of 250 ms, 10 s had 35 steps before. They have 17 with halves, because the simulated disk takes as long for a half as for a whole.

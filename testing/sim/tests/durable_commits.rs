@@ -223,6 +223,58 @@ fn a_disk_that_stays_slow_gets_no_stripe_back_until_it_has_recovered() {
     assert_eq!(world.run_until(SECOND * 70, |it| !has_failed(it)), Ok(true));
 }
 
+/// Their stripes are cut in halves, and a sound disk takes 5 ms for each.
+fn with_halves(groups: u32, ranks: u32, compute_time: Duration) -> Shape {
+    let mut shape = Shape { compute_time, ballast_bytes: 2_200_000, ..shape(groups, ranks) };
+    (shape.sum_sync_time, shape.spec.checkpoint_every_steps) = (SECOND / 200, 10_000);
+    shape
+}
+
+/// This takes more steps than lie between two saves for missing copies.
+#[track_caller]
+fn assert_steps_stay_durable(world: &mut World) {
+    for _ in 0..25 {
+        train(world, 1, 30);
+        let (durable, committed) = (world.durable_step(), world.committed());
+        assert!(durable.0 + 2 >= committed.0, "{durable} of {committed}");
+    }
+}
+
+#[test]
+fn commits_go_on_waiting_for_a_slow_disk_that_no_other_can_replace() {
+    // In the last case the two sound disks that are left share a domain.
+    for (groups, ranks, per_domain, full) in
+        [(2, 1, 1, None), (2, 2, 2, None), (3, 1, 1, Some("g2r0")), (4, 1, 2, Some("g1r0"))]
+    {
+        let mut shape = with_halves(groups, ranks, SECOND / 10);
+        shape.spec.hosts_per_domain = per_domain;
+        let mut world = at_step(shape, 1, 3);
+        world.slow_sum_disk(holder(&world, "g0r0"), 50);
+        full.iter().for_each(|it| world.inflict(Fault::DiskFull(holder(&world, it)), FOR_GOOD));
+        // A full disk keeps its stripe for ten seconds, and a save then covers those steps.
+        assert_eq!(world.run_for(SECOND * 30), Ok(()));
+        assert_steps_stay_durable(&mut world);
+    }
+}
+
+#[test]
+fn a_disk_that_skips_a_file_now_and_then_loses_its_stripe() {
+    let mut world = at_step(with_halves(3, 1, SECOND), 1, 3);
+    world.slow_sum_disk(holder(&world, "g1r0"), 140);
+    train(&mut world, 50, 100);
+    assert_steps_stay_durable(&mut world);
+}
+
+#[test]
+fn another_group_keeps_the_third_copy_if_no_other_disk_of_the_group_works() {
+    let mut world = at_step(with_halves(3, 2, SECOND), 1, 3);
+    world.inflict(Fault::DiskFull(holder(&world, "g2r0")), FOR_GOOD);
+    train(&mut world, 40, 100);
+    assert_steps_stay_durable(&mut world);
+    let lane = ["g0r1", "g1r1", "g2r1"].map(|slot| holder(&world, slot));
+    assert_loss_keeps_durable_steps(&mut world, &lane);
+}
+
 #[test]
 fn disks_that_are_slow_alike_or_for_a_moment_keep_their_stripes_and_skip_no_copy() {
     let mut shape = Shape { compute_time: SECOND / 20, sum_sync_time: SECOND / 5, ..shape(4, 2) };

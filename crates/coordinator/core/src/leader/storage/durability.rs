@@ -21,7 +21,7 @@ use crate::{
 const SEARCH_GAP: Duration = Duration::from_secs(1);
 const SEARCH_GAP_PER_HOST: Duration = Duration::from_micros(100);
 /// The least number of steps between two saves for sums that never had all of their copies.
-const STEPS_BETWEEN_SAVES: u64 = 20;
+pub(super) const STEPS_BETWEEN_SAVES: u64 = 20;
 
 /// What live hosts have of a step's sum, judged by its worst stripe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

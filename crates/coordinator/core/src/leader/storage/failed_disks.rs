@@ -150,7 +150,9 @@ impl DiskFailures {
                 false => it.is_refusal && now >= it.since + FAILURE_LASTS_AFTER,
             });
             let kept = logged.slots().filter(|_| !is_due);
-            let failed = FailedDisks::from_iter(failed.slots().chain(kept).chain(slow));
+            let relapsed = writes.debts.relapsed(view).filter(|_| is_due);
+            let failed =
+                FailedDisks::from_iter(failed.slots().chain(kept).chain(slow).chain(relapsed));
             if failed == *logged || run_state.transfer().is_some() || !view.is_on_time() {
                 return SumVerdict::Commit;
             }

@@ -143,6 +143,8 @@ impl SumHolders {
 /// The participants of each lane that cannot keep its sum apart by itself, with the host that should keep
 /// a copy of their stripes. Such a lane is on one machine, or in one of several domains, or all of its
 /// disks have failed. The keeper is as far away as the cluster allows, and has another rank if possible.
+///
+/// So does a participant of any other lane, if no other disk of its group works.
 pub(crate) fn keepers(view: View, failures: &DiskFailures) -> BTreeMap<HostId, Option<HostId>> {
     let run_state = view.run_state;
     let (assignments, participants) = (run_state.assignments(), run_state.participants());
@@ -159,7 +161,7 @@ pub(crate) fn keepers(view: View, failures: &DiskFailures) -> BTreeMap<HostId, O
     let lacks_disk = run_state.stored_sums().lacks_disk();
     let retry = if lacks_disk { run_state.generation().0 as usize } else { 0 };
     let (turn, is_trying_all) = (retry / 2, retry % 2 == 1);
-    let (mut keepers, mut best_by_domain) = (BTreeMap::new(), BTreeMap::new());
+    let (mut keepers, mut best_by_domain) = (keepers_in_other_groups(view), BTreeMap::new());
     for rank in run_state.spec().ranks() {
         let lane = participants.iter().filter_map(|group| assignments.holder(Slot { group, rank }));
         let Some(first) = lane.clone().next().map(place) else { continue };
@@ -202,6 +204,25 @@ pub(crate) fn keepers(view: View, failures: &DiskFailures) -> BTreeMap<HostId, O
         keepers.extend(lane.map(|host| (host, proven.or_else(|| keeper(host)))));
     }
     keepers
+}
+
+/// For each participant with the only sound disk of its group, a sound one of another group and rank.
+fn keepers_in_other_groups(view: View) -> BTreeMap<HostId, Option<HostId>> {
+    let run_state = view.run_state;
+    let (failed, participants) = (run_state.stored_sums().failed_disks(), run_state.participants());
+    let sound = |group| {
+        let slots = run_state.spec().ranks().map(move |rank| Slot { group, rank });
+        slots.filter(|&it| !failed.contains(it))
+    };
+    let with_keeper = |group| {
+        let own = sound(group).next().filter(|_| sound(group).nth(1).is_none())?;
+        let later = participants.iter().filter(|&it| it > group);
+        let mut others = later.chain(participants.iter().filter(|&it| it < group)).flat_map(sound);
+        let keeper = others.find(|it| it.rank != own.rank)?;
+        Some((run_state.assignments().holder(own)?, run_state.assignments().holder(keeper)))
+    };
+    let struck = failed.slots().map(|it| it.group).filter(|&it| participants.contains(it));
+    struck.filter_map(with_keeper).collect()
 }
 
 /// The files of a step's sum that are not `at_hand`.

@@ -57,6 +57,7 @@ pub(crate) struct SumWrites {
 impl SumWrites {
     pub fn on_report(&mut self, view: View, host: HostId, report: &SumReport) {
         let run_state = view.run_state;
+        self.debts.on_report(host, report);
         match *report {
             SumReport::Written { file, checksum } => {
                 let of_host = files_of(host, Step(0), Step(u64::MAX));
@@ -182,11 +183,8 @@ impl SumWrites {
         let own = self.writing.iter().map(|(&(host, ..), late)| (host, late.file));
         let all = own.chain(self.keeping.iter().map(|(&host, &file)| (host, file)));
         all.take_while(move |_| is_early).filter_map(move |(host, file)| {
-            let slot = run_state.assignments().host(host).slot();
-            let is_passed_over = self.debts.is_overdrawn(view, host)
-                || slot.is_some_and(|it| run_state.stored_sums().failed_disks().contains(it));
-            (file.step == run_state.position() && view.is_alive(host) && !is_passed_over)
-                .then_some(host)
+            let is_owed = file.step == run_state.position() && view.is_alive(host);
+            (is_owed && !self.debts.is_passed_over(view, host)).then_some(host)
         })
     }
 
