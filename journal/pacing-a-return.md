@@ -35,15 +35,19 @@ chunks are measured against a transfer's limit, and the group goes back to a tra
 
 ## Results
 
-PyTorch on CPUs, one kill, with each machine in a network namespace. These are single runs of a development build on four cores of a busy machine.
-"Before" is commit 32029722, where the group was still out when the watching ended.
+PyTorch on CPUs, one kill, and capped links. Each figure is one run of a development build on four cores of a busy machine, and the weights were checked in all but the third row.
+"Before" is commit 32029722, where "never" means that the group was still out when the watching ended.
 
 | Situation | Before | Time to full strength | The copy alone | Longest step |
 |---|---|--:|--:|--:|
-| An EMA, and a copy of four steps | never | 14.9 s | 6.0 s | 2.2 s |
-| A collective update, and a copy of five steps | never | 29.9 s | 11.2 s | 4.8 s |
-| A frozen table of 300 MB at 1 Gbit/s | 92 s, and over 100 s | 10 s | about 6 s | |
-| A narrow network, and the fast one is slow for 6 s | never | 8.5 s | 0.1 s, after the dip | 3.2 s |
+| An EMA, and a copy of four steps | never | 14.9 s, 15.1 s | 6.0 s | 2.2 s |
+| A collective update, and a copy of five steps | never | 29.9 s, 31.9 s | 11.2 s | 6.5 s |
+| A frozen table of 300 MB at 1 Gbit/s | 92 s, and over 100 s | 10 s, 9 s | about 6 s | |
+| A narrow network, and the fast one is slow for 6 s | never | 8.5 s, 8.6 s | 0.1 s, after the dip | 3.2 s |
+| No transfers, and a gradient takes 1.2 steps | never | 30 s | about 4 s | 3.4 s |
+| The same with an EMA, and 2.5 steps | not run | 87 s | about 11 s | 10.6 s |
+
+In the last two rows no worker grew by more than 55 MiB, but the run had only 51% and 23% of its pace until the group was back. With four groups, that costs as much as the group's absence for one and for four and a half minutes.
 
 In the first three rows the gradients share the link with the copy. In the simulator, with steps of 1 s and a state of three gradients in 24 chunks:
 
