@@ -45,6 +45,7 @@ So the hook now only counts down the accumulations that will be skipped, which t
 A checksum's own tensor and a set for each storage also made 2,268 objects a step for the garbage collector, and each host had one full collection in ten steps. The checksums now share one tensor.
 
 That took a skipped micro-batch from about 8 ms more than plain PyTorch's to 3.4 to 5 ms more, in CPU time on a busy machine.
+There, with only two groups, `many-tensors-16` then took 1.06 and 1.07 times plain's step. That does not compare with the table, and this change has not been timed alone on a quiet machine. Each host still had one full collection.
 
 ## What stands in the way
 
