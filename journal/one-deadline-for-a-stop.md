@@ -5,12 +5,12 @@
 | Case, on real processes with 30 s of grace | Before | After |
 |---|---|---|
 | Three of four machines get SIGTERM, and the fourth 40 s later | The run trained through the notice, and the store lacked about 75 steps. | The last step is stored. |
-| The store's mount hangs on one machine | Not saved in 8 of 10 runs, and saved after 46 s with a longer grace period. | Saved after 6 to 8 s. |
-| The same on the first machine, which has eight workers | The launchers failed after 185 to 229 s. | Saved after 16 s, and after 5 s once that machine is known. |
+| The store's mount hangs on one machine | Not saved in 8 of 10 runs, and saved after 46 s with a longer grace period. | Saved after 3 to 11 s. |
+| The same on the first machine, which has eight workers | The launchers failed after 185 to 229 s. | Saved after 16 s, and after 5 to 9 s once that machine is known. |
 | The main group exports in `on_step` for 70 s | Saved after 67 and 88 s. | Saved after 7 s. |
 | A pin is being uploaded, and an upload takes 18 s | The store had the pin only. | The store has the last step only. |
 
-The figures after the change are from single runs of a development build on a shared machine.
+The figures after the change are from a few runs of a development build on a shared machine.
 
 **Decision.** The log records the time that is left, and each wait takes a sixth of what the save does not need. There are six waits in a row, and a share of what is left never uses it all up.
 The entry holds a duration and no time of day, because no decision may depend on a wall clock. A new leader subtracts how long ago it applied the entry.
@@ -45,5 +45,6 @@ In a run with a store, a stop now confirms its step only if the store has it, wh
 
 ## What stays
 
+- Second tries are made only in a stop. While the run trained, a hung mount still delayed a checkpoint's arrival in the store to 137 s.
 - Giving up still goes by `final_save_s`. The real grace period may be longer than `notice_s`, and to give up early gains nothing.
 - A shard reaches the store only through a disk. In 2 of 1,000 simulated pre-emptions the groups left in turn, and the last one had a full disk. In 1 of 800 more, the last worker's mount hung. The simulator's check leaves those cases out.
