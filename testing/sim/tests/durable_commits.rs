@@ -288,6 +288,16 @@ fn disks_that_are_slow_alike_or_for_a_moment_keep_their_stripes_and_skip_no_copy
     assert!(world.durable_step().0 + 2 >= world.committed().0);
 }
 
+#[test]
+fn the_third_copy_outlasts_the_machines_of_both_other_copies() {
+    let mut shape = Shape { machine_size: 2, ..shape(2, 4) };
+    (shape.spec.hosts_per_domain, shape.spec.checkpoint_every_steps) = (4, 10_000);
+    let mut world = at_step(shape, 1, 6);
+    assert!(world.durable_step() >= Step(4));
+    let lost = ["g0r0", "g0r1", "g1r0", "g1r1"].map(|slot| holder(&world, slot));
+    assert_loss_keeps_durable_steps(&mut world, &lost);
+}
+
 #[track_caller]
 fn assert_loss_keeps_durable_steps(world: &mut World, lost: &[Node]) {
     let durable = world.durable_step();
