@@ -152,6 +152,8 @@ class Lane:
             precision = 1e-12 if host.last.is_cpu or self.is_ordered else 1e-7
             assert done.norm_squared == pytest.approx(float(squares), rel=precision)
             copy = bytes(done.total)
+            # The host relies on having been shown the final version of every byte.
+            assert b"".join(shown for _, shown in sorted(host.offered.items())) == copy
             # First the host's own staged sum, then the same as a standby would receive it.
             for blocks in [done.total], [Bytes(copy[:7004]), Bytes(copy[7004:])]:
                 with host.gradients.averaged(Sum(blocks, len(parts))) as average:

@@ -46,8 +46,17 @@ pub enum SumDiskTask {
         /// Its contents.
         bytes: Bytes,
     },
+    /// Write a block, unless the file has a version of it already, which is known to be the same.
+    WriteIfAbsent {
+        /// The open file.
+        file: SumFile,
+        /// The block's index in the sum.
+        block: u32,
+        /// Its contents.
+        bytes: Bytes,
+    },
     /// Write an early version of a block once the disk has nothing else to do, unless the file has that
-    /// block by then. A `Write` of the block must follow, since this may never happen.
+    /// block by then. Another write of the block must follow, since this may never happen.
     WriteIfIdle {
         /// The open file.
         file: SumFile,

@@ -79,7 +79,7 @@ impl OpenFile {
     }
 
     pub fn write(&mut self, block: u32, bytes: &[u8]) -> io::Result<()> {
-        // Most blocks have been written early, and have not changed since.
+        // A bucket that was sent again often has the bytes that were written early.
         if self.checksums.get(&block).is_some_and(|&it| it == checksum(self.name, block, bytes)) {
             return Ok(());
         }
@@ -97,6 +97,10 @@ impl OpenFile {
         self.checksums.insert(block, checksum);
         self.unsynced_bytes += bytes.len();
         Ok(())
+    }
+
+    pub fn write_if_absent(&mut self, block: u32, bytes: &[u8]) -> io::Result<()> {
+        if self.checksums.contains_key(&block) { Ok(()) } else { self.write(block, bytes) }
     }
 
     pub fn put_off(&mut self, block: u32, bytes: Bytes) {
@@ -120,10 +124,8 @@ impl OpenFile {
             Chore::WriteRun => self.run.write(&self.file),
             // An early version must never replace the final one.
             Chore::TakeBlock => match self.put_off.pop_front() {
-                Some((block, bytes)) if !self.checksums.contains_key(&block) => {
-                    self.write(block, &bytes)
-                }
-                _ => Ok(()),
+                Some((block, bytes)) => self.write_if_absent(block, &bytes),
+                None => Ok(()),
             },
         }
     }

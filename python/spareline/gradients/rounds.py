@@ -170,6 +170,7 @@ class Round:
         if self._failure is not None or self._report is None:
             raise PeerLostError(str(self._failure))
         if not self._report.stale:
+            self.show_final()  # The host stores a block that it was shown only once as it saw it.
             self.lane.schedule, self.lane.finished_in = self._report.schedule, self.roster.round[1]
             self.is_finished = True
             self.waited_s = time.monotonic() - (self.confirmed_at or time.monotonic())

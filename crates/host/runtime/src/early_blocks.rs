@@ -1,29 +1,30 @@
 //! Lets the disk store a sum, and a standby fetch it, while the trainer is still reducing the rest.
 //!
 //! The trainer offers each bucket as soon as it is reduced, and this module picks out the blocks
-//! that the host wants. They are only guesses, which the host compares with the final sum. So a
-//! wrong or missing offer costs time, and nothing else.
+//! that the host wants. An offer is only a guess, since a bucket may be sent again. But the trainer
+//! offers each byte again after it has changed, before it answers the exchange. So a block that was
+//! offered only once is final, and the disk need not read it a second time.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use spareline_protocol::{Generation, Step};
 
 type Round = (Generation, Step);
+/// By purpose and number.
+type Blocks<For> = BTreeMap<(For, u32), Wanted>;
 
-/// A block that buckets have not covered yet.
-struct Partial<For> {
-    purpose: For,
-    block: u32,
+struct Wanted {
     range: Range<usize>,
-    /// Empty until the first bucket reaches the block.
+    /// What has come of the block, while buckets have covered only a part of it.
     bytes: Vec<u8>,
-    missing_bytes: usize,
+    /// What each offer has had of the block.
+    offered: Vec<Range<usize>>,
 }
 
 /// `For` says what the blocks are wanted for.
-pub(crate) struct EarlyBlocks<For>(Mutex<Option<(Round, Vec<Partial<For>>)>>);
+pub(crate) struct EarlyBlocks<For>(Mutex<Option<(Round, Blocks<For>)>>);
 
 impl<For> Default for EarlyBlocks<For> {
     fn default() -> Self {
@@ -31,49 +32,65 @@ impl<For> Default for EarlyBlocks<For> {
     }
 }
 
-impl<For: Copy + PartialEq> EarlyBlocks<For> {
+impl<For: Copy + Ord> EarlyBlocks<For> {
     /// From now on, these blocks of this round are wanted, beside those for its other purposes.
     pub fn want(&self, round: Round, purpose: For, blocks: &[(u32, Range<usize>)]) {
-        let partial = |(block, range): &(u32, Range<usize>)| Partial {
-            purpose,
-            block: *block,
-            range: range.clone(),
-            bytes: Vec::new(),
-            missing_bytes: range.len(),
-        };
         let mut wanted = self.0.lock();
-        let former = wanted.take().filter(|it| it.0 == round).into_iter().flat_map(|it| it.1);
-        let others = former.filter(|it| it.purpose != purpose);
-        *wanted = Some((round, others.chain(blocks.iter().map(partial)).collect()));
+        let mut all = wanted.take().filter(|it| it.0 == round).map_or_else(Blocks::new, |it| it.1);
+        all.retain(|&(other, _), _| other != purpose);
+        for (block, range) in blocks.iter().cloned() {
+            all.insert((purpose, block), Wanted { range, bytes: Vec::new(), offered: Vec::new() });
+        }
+        *wanted = Some((round, all));
     }
 
     /// Takes the bytes of a round's sum from `offset` on, and returns the blocks that they
     /// complete. A block that lies in one bucket shares its memory, which the trainer may overwrite.
     pub fn offer(&self, round: Round, offset: usize, bytes: &Bytes) -> Vec<(For, u32, Bytes)> {
         let mut wanted = self.0.lock();
-        let Some((_, blocks)) = wanted.as_mut().filter(|it| it.0 == round) else {
-            return Vec::new();
+        let blocks = wanted.iter_mut().filter(|it| it.0 == round).flat_map(|it| &mut it.1);
+        let take = |(&(purpose, block), it): (&(For, u32), &mut Wanted)| {
+            Some((purpose, block, it.take(offset, bytes)?))
         };
-        let mut complete = Vec::new();
-        blocks.retain_mut(|it| {
-            let (start, end) = (it.range.start.max(offset), it.range.end.min(offset + bytes.len()));
-            if start >= end {
-                return true;
-            }
-            let mut part = bytes.slice(start - offset..end - offset);
-            if part.len() < it.range.len() {
-                it.bytes.resize(it.range.len(), 0);
-                it.bytes[start - it.range.start..end - it.range.start].copy_from_slice(&part);
-                it.missing_bytes = it.missing_bytes.saturating_sub(part.len());
-                if it.missing_bytes > 0 {
-                    return true;
-                }
-                part = std::mem::take(&mut it.bytes).into();
-            }
-            complete.push((it.purpose, it.block, part));
-            false
-        });
-        complete
+        blocks.filter_map(take).collect()
+    }
+
+    /// Whether each byte of the block has been offered exactly once. After the exchange, that shows
+    /// that its early version is the final one.
+    pub fn was_offered_once(&self, purpose: For, block: u32) -> bool {
+        let wanted = self.0.lock();
+        let block = wanted.as_ref().and_then(|it| it.1.get(&(purpose, block)));
+        block.is_some_and(|it| {
+            let mut parts = it.offered.clone();
+            parts.sort_unstable_by_key(|it| it.start);
+            it.offered_bytes() == it.range.len()
+                && parts.windows(2).all(|it| it[0].end == it[1].start)
+        })
+    }
+}
+
+impl Wanted {
+    fn offered_bytes(&self) -> usize {
+        self.offered.iter().map(Range::len).sum()
+    }
+
+    /// Returns the block if these bytes complete it.
+    fn take(&mut self, offset: usize, bytes: &Bytes) -> Option<Bytes> {
+        let range = self.range.clone();
+        let (start, end) = (range.start.max(offset), range.end.min(offset + bytes.len()));
+        if start >= end {
+            return None;
+        }
+        let was_complete = self.offered_bytes() >= range.len();
+        self.offered.push(start..end);
+        let part = bytes.slice(start - offset..end - offset);
+        if was_complete || part.len() == range.len() {
+            self.bytes = Vec::new();
+            return (!was_complete).then_some(part);
+        }
+        self.bytes.resize(range.len(), 0);
+        self.bytes[start - range.start..end - range.start].copy_from_slice(&part);
+        (self.offered_bytes() >= range.len()).then(|| std::mem::take(&mut self.bytes).into())
     }
 }
 
@@ -95,6 +112,20 @@ mod tests {
     }
 
     #[test]
+    fn a_block_of_which_any_byte_is_offered_again_is_not_taken_for_final() {
+        let (early, round) = (EarlyBlocks::default(), (Generation(1), Step(5)));
+        early.want(round, (), &[(0, 0..2), (1, 2..4), (2, 4..6), (3, 6..8)]);
+        // The last block's first byte was offered before it was wanted.
+        for (offset, bucket) in [(0, "abc"), (0, "ABC"), (3, "def"), (7, "h"), (7, "H")] {
+            early.offer(round, offset, &bucket.into());
+        }
+        assert_eq!(
+            [0, 1, 2, 3].map(|it| early.was_offered_once((), it)),
+            [false, false, true, false]
+        );
+    }
+
+    #[test]
     fn both_halves_of_a_round_get_their_blocks_and_an_earlier_round_gets_none() {
         let (early, [former, round]) =
             (EarlyBlocks::default(), [4, 5].map(|it| (Generation(1), Step(it))));
@@ -103,7 +134,7 @@ mod tests {
         early.want(round, "even", &[(0, 0..1)]);
         assert_eq!(
             early.offer(round, 0, &"ab".into()),
-            [("odd", 1, "b".into()), ("even", 0, "a".into())]
+            [("even", 0, "a".into()), ("odd", 1, "b".into())]
         );
     }
 }

@@ -91,6 +91,9 @@ impl Host {
 
     /// Shows the host a part of a round's sum before the exchange has ended, so that the host can
     /// begin to store it. The bytes may still turn out wrong, and be overwritten.
+    ///
+    /// A trainer that offers any part of a round's sum must have offered the final version of every
+    /// byte before it answers the exchange. The host stores what was offered once as it was offered.
     pub fn offer_sum(&self, round: (Generation, Step), offset: usize, bytes: &bytes::Bytes) {
         self.handle.network.note_reduced_bucket();
         for (file, block, bytes) in self.task_queue.early_blocks.offer(round, offset, bytes) {

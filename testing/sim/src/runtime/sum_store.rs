@@ -152,12 +152,14 @@ impl World {
                     SumFileContent { block_count: block_count as usize, ..Default::default() };
                 return drop(files.insert(file, content));
             }
-            SumDiskTask::WriteIfIdle { file, block, .. }
+            SumDiskTask::WriteIfAbsent { file, block, .. }
+            | SumDiskTask::WriteIfIdle { file, block, .. }
                 if files.get(&file).is_some_and(|it| it.blocks.contains_key(&block)) =>
             {
                 return;
             }
             SumDiskTask::Write { file, block, bytes }
+            | SumDiskTask::WriteIfAbsent { file, block, bytes }
             | SumDiskTask::WriteIfIdle { file, block, bytes } => {
                 let stored = trim(&bytes, checksum(file, block, &bytes));
                 let Some(content) = files.get_mut(&file) else { return };

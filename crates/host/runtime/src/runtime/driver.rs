@@ -195,6 +195,14 @@ impl Driver {
                         own_blocks,
                     );
                 }
+                let task = match task {
+                    SumDiskTask::Write { file, block, bytes }
+                        if self.task_queue.early_blocks.was_offered_once(file, block) =>
+                    {
+                        SumDiskTask::WriteIfAbsent { file, block, bytes }
+                    }
+                    task => task,
+                };
                 let store = self.sum_store.as_mut();
                 if let Some(Err(error)) = store.map(|store| store.submit(self.log_index, task)) {
                     self.task_queue.end(Ending::Failed(no_resources(error)));
