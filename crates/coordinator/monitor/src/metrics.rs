@@ -247,6 +247,7 @@ mod tests {
             ..Status::default()
         };
         let text = render(&status, &Rig::new(RunSpec::default(), 1.0).snapshot());
+        assert!(text.contains("spareline_last_commit_age_seconds"), "optional metrics count too");
         let of = |line: &str| Some(line.strip_prefix("# HELP ")?.split_once(' ')?.0.to_owned());
         let manual = include_str!("../../../../docs/METRICS.md");
         let is_listed = |name: &String| manual.contains(&format!("`{name}`"));
