@@ -248,6 +248,7 @@ mod tests {
         };
         let text = render(&status, &Rig::new(RunSpec::default(), 1.0).snapshot());
         assert!(text.contains("spareline_last_commit_age_seconds"), "optional metrics count too");
+        assert!(text.contains("spareline_lost_to_seconds_total{"), "so do those with labels");
         let of = |line: &str| Some(line.strip_prefix("# HELP ")?.split_once(' ')?.0.to_owned());
         let manual = include_str!("../../../../docs/METRICS.md");
         let is_listed = |name: &String| manual.contains(&format!("`{name}`"));
