@@ -50,6 +50,13 @@ A follower's slow disk delays nothing, but the leader's blocks its only thread. 
 
 With PyTorch on four groups, steps of 1.25 s and paced disks, a commit waited 15 ms with sound disks and 18 ms with one sync of 250 ms. That is one run on a crowded machine. Three kills of all processes just after a commit redid no step.
 
+The same shape, in three turns on a crowded machine, with development builds. Each cell is the median wait for a commit in one run, in ms. The later build also writes stripes in halves.
+
+| | Sound disks | One sync of 250 ms |
+|---|--:|--:|
+| 32029722 | 15.4, 17.2, 14.0 | 260.7, 263.3, 262.6 |
+| a45ea88b | 11.7, 13.3, 13.5 | 13.9, 18.0, 13.0 |
+
 With one disk that takes 0.4 s for a sync, a PyTorch run with steps of 0.54 s kept 101% of its pace, where it had kept 67 to 71%. With syncs of 80 ms on the leader, the lead moved and the run kept 100%, where it had kept 77%. Each is one run on a crowded machine.
 
 At 48 groups of 512 scripted workers, with syncs of 10 to 20 ms that all end after the votes, the time from the last vote to the announcement rose by 15 ms, from 25 to 40. So the leader adds nothing to the syncs themselves (`spareline-leader-load --free launch --steps 8 --sync-ms 20 steps`, a development build on a crowded machine).
