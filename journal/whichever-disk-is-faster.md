@@ -55,7 +55,7 @@ The same shape, in three turns on a crowded machine, with development builds. Ea
 | | Sound disks | One sync of 250 ms |
 |---|--:|--:|
 | 32029722 | 15.4, 17.2, 14.0 | 260.7, 263.3, 262.6 |
-| a45ea88b | 11.7, 13.3, 13.5 | 13.9, 18.0, 13.0 |
+| 06bd55c6 | 11.7, 13.3, 13.5 | 13.9, 18.0, 13.0 |
 
 With one disk that takes 0.4 s for a sync, a PyTorch run with steps of 0.54 s kept 101% of its pace, where it had kept 67 to 71%. With syncs of 80 ms on the leader, the lead moved and the run kept 100%, where it had kept 77%. Each is one run on a crowded machine.
 
