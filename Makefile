@@ -99,7 +99,7 @@ test-fakegpu: extension
 test-fakegpu-full: extension
 	FULL_FAULTS=1 testing/fakegpu/run pytest --numprocesses=2 python/tests/test_gpu_faults.py \
 		python/tests/test_gpu_groups.py python/tests/test_gpu_transfer.py \
-		python/tests/test_constant_batch.py
+		python/tests/test_constant_batch.py python/tests/test_native_groups.py
 
 # A hundred faults in each layout, with one hardware queue and with eight.
 test-fakegpu-soak: extension
@@ -124,7 +124,7 @@ test-ports: extension
 
 # Every fault in every parallel layout, with three groups of four processes.
 test-mesh: extension
-	FULL_FAULTS=1 pytest python/tests/test_mesh.py
+	FULL_FAULTS=1 pytest python/tests/test_mesh.py python/tests/test_native_groups.py
 
 # A kill, a pause and an exception at each moment between the last step and the main process's exit.
 test-ending: extension $(TORCHTITAN)/.ready

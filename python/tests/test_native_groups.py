@@ -7,17 +7,19 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from importlib.util import find_spec
 from pathlib import Path
-from signal import SIGCONT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import pytest
+import torch
 
 import native_script
+import raw_communicator_script
 import shared_context_script
 from cluster import PATIENCE_S, Cluster, Machines
-from spareline import torch_compat
+from spareline import BatchId, torch_compat
 from test_faults import assert_identical
 from test_gpu_faults import OPTIONS, logged
-from test_mesh import HERE, follow_log
+from test_mesh import HERE, IS_FULL, follow_log
 
 pytestmark = pytest.mark.skipif(torch_compat.RELEASE < (2, 16), reason="this needs PyTorch 2.16")
 ON_FAKE_GPU = pytest.mark.skipif(not find_spec("fakegpu"), reason="this needs testing/fakegpu/run")
@@ -69,20 +71,20 @@ def restarting(cluster: Cluster, group: int, rank: int) -> Iterator[tuple[str, i
     assert not cluster.events("restore")
 
 
-def start(cluster: Cluster, layout: str, device: str, ranks: int = 2) -> None:
+def start(cluster: Cluster, layout: str, device: str, ranks=2, optimizer="adamw") -> None:
     options = f"--groups 2 --hosts-per-group {ranks} --spares 2 --coordinators 1 {OPTIONS}"
     script = [HERE / "mesh_script.py", cluster.out, f"--layout={layout}", "--steps=1000000"]
-    cluster.launch(options, *script, f"--device={device}")
+    cluster.launch(options, *script, f"--device={device}", f"--optimizer={optimizer}")
     cluster.train(groups=2)
 
 
-def finish(cluster: Cluster, layout: str, device: str, ranks: int = 2) -> None:
+def finish(cluster: Cluster, layout: str, device: str, ranks=2, optimizer="adamw") -> None:
     cluster.stop()
     cluster.command("audit", cluster.dir)
     logs = "".join(log.read_text() for log in cluster.dir.glob("logs/h*.log"))
     assert "CONTRACT" not in logs and "Traceback" not in logs
     assert "slower than they could be" not in cluster.output(), "buckets leave during the pass"
-    assert_identical(cluster.export(), follow_log(cluster, layout, "adamw", 2, ranks, device))
+    assert_identical(cluster.export(), follow_log(cluster, layout, optimizer, 2, ranks, device))
 
 
 @DEVICES
@@ -119,6 +121,40 @@ def test_a_slow_gpu_and_a_hung_one_are_traced_through_native_collectives(cluster
     finish(cluster, "fsdp", "cuda")
 
 
+@pytest.mark.skipif(not IS_FULL, reason="this is for test-mesh and test-fakegpu-full")
+@pytest.mark.parametrize(
+    ("layout", "ranks", "optimizer", "device"),
+    [
+        ("fsdp+tp", 4, "adamw", "cpu"),
+        ("fsdp+ep", 2, "adamw", "cpu"),
+        ("fsdp", 2, "muon", "cpu"),
+        pytest.param("fsdp+pp", 4, "adamw", "cuda", marks=ON_FAKE_GPU),
+    ],
+)
+def test_other_layouts_train_through_a_kill_and_a_drain(cluster, layout, ranks, optimizer, device):
+    start(cluster, layout, device, ranks, optimizer)
+    for number, group, rank in (SIGKILL, 1, ranks - 1), (SIGTERM, 0, 0):
+        with restarting(cluster, group, rank) as (_, pid):
+            os.kill(pid, number)
+    finish(cluster, layout, device, ranks, optimizer)
+
+
+@ON_FAKE_GPU
+def test_a_library_may_keep_the_raw_communicator_of_a_gpu(cluster: Cluster):
+    options = f"--groups 2 --hosts-per-group 2 --spares 1 --coordinators 1 {OPTIONS}"
+    cluster.launch(f"{options} --set global_batch=constant", raw_communicator_script.__file__)
+    cluster.train(groups=2)
+    with restarting(cluster, 1, 1) as (_, pid):
+        os.kill(pid, SIGKILL)
+    cluster.stop()
+    weight = raw_communicator_script.whole_weight().requires_grad_()
+    for step in range(len(cluster.log())):
+        batches = [raw_communicator_script.load(BatchId(it, step, 0, 2, 1, 0)) for it in (0, 1)]
+        loss = (torch.cat(batches) @ weight.T - 1).square().mean()
+        weight.data -= 0.001 * torch.autograd.grad(loss, weight)[0]
+    torch.testing.assert_close(cluster.export()["weight"], weight.data)
+
+
 @pytest.mark.e2e
 def test_a_for_loop_under_launchers_outlasts_a_pause_and_a_kill(tmp_path):
     with closing(Machines(tmp_path)) as machines:
@@ -149,9 +185,11 @@ def test_a_for_loop_under_launchers_outlasts_a_pause_and_a_kill(tmp_path):
         ([shared_context_script.__file__], "exchange activations, as for context parallelism"),
         ([HERE / "layouts_script.py", "all-to-all"], "Run(data_parallel="),
         ([HERE / "layouts_script.py", "identical stages"], "they are stages of a pipeline"),
+        ([HERE / "native_mistakes_script.py", "count"], "depends on a collective in the loop"),
+        ([HERE / "native_mistakes_script.py", "on_step"], "on_step called the collective"),
     ],
 )
 def test_the_checks_see_native_collectives(cluster: Cluster, script: list, words: str):
-    cluster.launch("--groups 1 --hosts-per-group 2 --spares 0 --coordinators 1", *script)
+    cluster.launch("--groups 2 --hosts-per-group 2 --spares 0 --coordinators 1", *script)
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert words in cluster.output()
