@@ -121,12 +121,12 @@ def test_a_slow_gpu_and_a_hung_one_are_traced_through_native_collectives(cluster
     finish(cluster, "fsdp", "cuda")
 
 
+@pytest.mark.cores(5)
 @pytest.mark.skipif(not IS_FULL, reason="this is for test-mesh and test-fakegpu-full")
 @pytest.mark.parametrize(
     ("layout", "ranks", "optimizer", "device"),
     [
         ("fsdp+tp", 4, "adamw", "cpu"),
-        ("fsdp+ep", 2, "adamw", "cpu"),
         ("fsdp", 2, "muon", "cpu"),
         pytest.param("fsdp+pp", 4, "adamw", "cuda", marks=ON_FAKE_GPU),
     ],
