@@ -11,7 +11,10 @@ use std::{
 
 use spareline_protocol::{HostId, Now, Step, SumSpan};
 
-use super::sum_holders::{SumHolders, by_stripe, stripe_of};
+use super::{
+    second_copies::STEPS_BETWEEN_SAVES,
+    sum_holders::{SumHolders, by_stripe, stripe_of},
+};
 use crate::{
     leader::{Presence, View},
     run_state::{RunState, Site, Spread},
@@ -20,8 +23,6 @@ use crate::{
 /// A search visits every stripe, so it is not made at every poll.
 const SEARCH_GAP: Duration = Duration::from_secs(1);
 const SEARCH_GAP_PER_HOST: Duration = Duration::from_micros(100);
-/// The least number of steps between two saves for sums that never had all of their copies.
-pub(super) const STEPS_BETWEEN_SAVES: u64 = 20;
 
 /// What live hosts have of a step's sum, judged by its worst stripe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

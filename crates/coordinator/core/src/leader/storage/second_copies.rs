@@ -15,9 +15,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{Generation, HostId, Now, Slot, Step, SumReport};
 
-use super::durability::STEPS_BETWEEN_SAVES;
 use crate::{leader::View, run_state::Spread};
 
+/// The least number of steps between two saves for sums that never had all of their copies.
+pub(super) const STEPS_BETWEEN_SAVES: u64 = 20;
 /// A debt shrinks by the time that passes, divided by this. So noise never adds up to the limit.
 const FORGIVENESS_DIVISOR: u32 = 10;
 /// If more than one disk in this many is behind, the disks are slow alike, and no other would do better.
