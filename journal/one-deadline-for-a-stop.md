@@ -38,6 +38,9 @@ If the time allows one upload and the disks then go, either the pin or the last 
 Now it goes first only if a measured or configured rate shows that both fit. Otherwise the last step does, since its loss makes the whole cluster wait and train again. The pin follows if the job lives long enough,
 and a launcher exits 0 only if the store has both. A stop without a deadline keeps the old order.
 
+That rule alone stored nothing when an upload took 42 s and the signals came 24 s into a pin's: it gave up the pin for a last step that could not fit either.
+So a pin's upload also goes on if it is expected to end before the kill, and the last step's is not.
+
 ## A stop that fails confirms nothing
 
 If the store was down during a pre-emption, every launcher exited 1, but the log took the step for confirmed because two disks had it. A next job on other machines then waited without limit for an operator.

@@ -163,6 +163,12 @@ fn ctrl_c_saves_a_run_that_has_trained_on_since_the_launcher_last_heard_of_it() 
 
 #[test]
 fn the_steps_are_written_although_the_coordinators_go_right_after_their_last_status() {
+    // The freeze is a race, which the launcher wins now and then. Such a try shows nothing.
+    _ = (0..5).any(|_| is_frozen_before_it_has_the_steps());
+}
+
+/// Ends the coordinator while the launcher is frozen, and checks that the steps are written.
+fn is_frozen_before_it_has_the_steps() -> bool {
     let (mut job, held_at) = Job::held();
     let [coordinator, hosts @ ..] = ["c0", "h0", "h1"].map(|name| job.node(name));
     freeze(job.launcher());
@@ -179,8 +185,11 @@ fn the_steps_are_written_although_the_coordinators_go_right_after_their_last_sta
     _ = kill_process(job.launcher(), Signal::STOP);
     _ = kill_process(coordinator, Signal::TERM);
     until_in_state(coordinator, 'Z');
+    let exists = |name| job.dir.path().join(name).exists();
+    let has_steps = exists("run/steps.jsonl.partial") || exists("run/steps.jsonl");
     _ = kill_process(job.launcher(), Signal::CONT);
     assert_eq!(job.ends_saved(0), held_at);
+    !has_steps
 }
 
 #[test]

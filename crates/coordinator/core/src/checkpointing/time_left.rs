@@ -37,7 +37,8 @@ impl CheckpointManager {
             < deadline.killed_at
     }
 
-    /// Whether the last step would still reach the store in time after the upload of this pin.
+    /// Whether the last step would still reach the store in time after the upload of this pin, or
+    /// only the pin can, because its upload has begun.
     pub(super) fn has_time_for_pin(
         &self,
         now: Now,
@@ -50,6 +51,7 @@ impl CheckpointManager {
         self.upload_takes(cluster, pin).is_some_and(|upload| {
             let done = now.max(began + upload) + upload;
             done + deadline.patience(deadline.began) < deadline.killed_at
+                || (began + upload..now + upload).contains(&deadline.killed_at)
         })
     }
 

@@ -164,7 +164,7 @@ impl CheckpointManager {
             Some((checkpoint, can_finish && under_way))
         });
         // A job's time may end after one upload, so its last step waits for no other's shards.
-        // Pins are the exception, unless the last step would then miss the deadline.
+        // Pins are the exception, unless the last step would miss the deadline because of them.
         let is_pin = |it: &&Checkpoint| {
             it.is_pinned
                 && self.is_on_live_disks(cluster, it)

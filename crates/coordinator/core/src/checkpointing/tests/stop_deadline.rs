@@ -90,6 +90,22 @@ fn a_pin_goes_first_only_if_the_last_step_still_fits() {
 }
 
 #[test]
+fn a_pin_that_is_nearly_stored_is_not_given_up_for_a_last_step_that_cannot_fit() {
+    // One upload takes 17 s, and the pin's has had 10 s of that.
+    let mut rig = Rig::new(2, 1);
+    (rig.spec.store_mbit, rig.spec.pin_checkpoint_every_steps) = (1, 10);
+    rig.spec.timeouts.notice = Duration::from_secs(12);
+    rig.run_to(11);
+    rig.paused = true;
+    rig.wait(10);
+    preempt(&mut rig);
+    rig.wait(12);
+    assert_eq!(rig.durable, [10]);
+    rig.wait(30);
+    assert_eq!(rig.durable, [10, 11]);
+}
+
+#[test]
 fn the_last_step_is_stored_although_every_group_evaluates_and_one_has_other_weights() {
     for swapped in 0..3 {
         let mut rig = Rig::new(3, 1);
