@@ -12,17 +12,18 @@ from cluster import PATIENCE_S, Cluster
 START = 20
 
 
-def launch(cluster: Cluster, source: str, steps: int, flags: str = "", start: int = START) -> None:
+def launch(cluster: Cluster, source: str, steps: int, flags="", start=START, half_life=9) -> None:
     torch.save(script.plain(START), saved := cluster.out / "saved.pt")
     options = f"--groups {script.GROUPS} --min-groups {script.GROUPS} --spares 0 {flags}"
-    cluster.launch(options, Path(script.__file__), saved, source, str(start), str(steps))
+    numbers = map(str, [start, steps, half_life])
+    cluster.launch(options, Path(script.__file__), saved, source, *numbers)
 
 
-def assert_ends_as_plain(cluster: Cluster, steps: int) -> None:
+def assert_ends_as_plain(cluster: Cluster, steps: int, half_life_after=None) -> None:
     cluster.finish()
     exported = cluster.export()
     (cluster.out / "export.safetensors").unlink()
-    for name, expected in script.plain(steps)["model"].items():
+    for name, expected in script.plain(steps, half_life_after)["model"].items():
         torch.testing.assert_close(exported[name], expected)
 
 
@@ -34,6 +35,18 @@ def test_it_goes_on_with_the_next_step_and_batch_and_so_does_a_run_from_its_stor
     store, cluster.dir = cluster.dir / "store", cluster.out / "next"
     launch(cluster, source, 35, f"--from-store {store}")
     assert_ends_as_plain(cluster, 35)
+
+
+def test_a_new_schedule_does_not_count_the_loaded_steps_twice(cluster: Cluster):
+    launch(cluster, "loader", 25)
+    cluster.finish()
+    launch(cluster, "loader", 30, "--new-settings", half_life=30)
+    assert_ends_as_plain(cluster, 30, {25: 30})
+    store, cluster.dir = cluster.dir / "store", cluster.out / "next"
+    launch(cluster, "loader", 33, f"--from-store {store}", half_life=30)
+    cluster.finish()
+    launch(cluster, "loader", 36, f"--from-store {store} --new-settings", half_life=4)
+    assert_ends_as_plain(cluster, 36, {25: 30, 33: 4})
 
 
 def test_a_blackout_before_any_checkpoint_replays_from_the_same_place(cluster: Cluster):
