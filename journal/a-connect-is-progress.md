@@ -43,3 +43,12 @@ One run each, on a busy machine. The earlier times are from the reports that fou
 With 48 real Gloo ranks in one process, some rank's tunnel had an answer at least every 0.12 s. When all were aborted in mid-connect, none of their threads was left after a second.
 
 **What it costs.** A Gloo connect that hangs although no port is dead was redone after 4 s, and now is after 22 s. The two connects for a kill and a return remain, until survivors keep their connections.
+
+## What a second test found
+
+It cut one worker's port just as a connect among seven to nine groups began. The hosts had found the dead paths after 7 s, but went on reporting the connect as progress,
+and the leader evicts nobody for a path whose other end is making progress. So no step committed for 21.7 s, where it had been 10.4 s. Once the healthy end of the only dead path in the series was evicted first, and that made 33 s.
+Now a host stops reporting progress when a test has found anybody at fault, and the same cut costs 10.6 s.
+
+The three series also left a gap. Among more than ten groups they miss some paths, and each redo, now 22 s later, went on by only one series.
+So the hosts play series until the connect's time is nearly up, and the next test begins where they stopped.

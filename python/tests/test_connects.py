@@ -1,13 +1,16 @@
 """A lane's connect is waited for while it is under way, ends if it hangs, and is cancelled."""
 
+import math
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
+from functools import partial
 from itertools import count, pairwise
 from pathlib import Path
 from signal import SIGKILL, raise_signal
-from unittest.mock import MagicMock, Mock
+from unittest.mock import MagicMock, Mock, PropertyMock
 
 import pytest
 import torch
@@ -16,6 +19,7 @@ import spareline
 from cluster import PATIENCE_S, Cluster
 from spareline import timeouts
 from spareline._native import Peer
+from spareline.gradients import ports
 from spareline.gradients.lane import Lane
 from spareline.gradients.rounds import Round, Rounds
 from spareline.parallel.backends import Backends, Gloo
@@ -79,6 +83,53 @@ def test_nccl_gets_longer_to_connect_than_it_has_needed_in_a_transfer(took_s, li
             rounds._announce(round)
             rounds._announce(None)
     assert rounds.connect_limit_s(Mock()) == limit_s
+
+
+@pytest.mark.parametrize("dead", [(0, 9), (6, 7)])
+@pytest.mark.parametrize(("allowed_s", "generations"), [(PATIENCE_S, 1), (0, 5)])
+def test_a_connect_that_hangs_has_all_its_paths_tested(
+    server: StoreServer, monkeypatch, dead: tuple[int, int], allowed_s: float, generations: int
+):
+    """If the time runs out first, later generations test those that are left."""
+    monkeypatch.setattr(timeouts, "GLOO_CONNECT_S", allowed_s)
+    monkeypatch.setattr(ports, "_POLL_S", 0.02)
+    monkeypatch.setattr(ports.PortWatch, "_watch", Mock())
+    monkeypatch.setattr(ports._Meter, "open", lambda _, name, *__: Mock(label=name))
+    monkeypatch.setattr(
+        ports._Meter, "rate", lambda _, pair: 0 if pair.label.endswith(str(dead)) else 1e9
+    )
+    peers = [Peer("127.0.0.1", server.port)] * 16
+    state = {"is_connected": False, "is_on_stream": False, "is_untried_nccl": False}
+    state |= {"connect_quiet_s": math.inf, "met_at": time.monotonic(), "size": len(peers)}
+    settings = Mock(bucketing=Mock(gradient_floats=1))
+    watches, blamed, told = [ports.PortWatch(settings, Mock()) for _ in peers], set(), set()
+
+    def test(generation: int, rank: int) -> None:
+        lane, roster = Mock(peers=peers, rank=rank, **state), Mock(round=(0, generation, 1))
+        lane.name = "lane"
+        round = Mock(lane=lane, roster=roster, is_finished=False, called_off_at=None, overlaps=True)
+        watches[rank]._test(round)
+        if watches[rank].unreachable(round):
+            blamed.add(rank)
+        if watches[rank].has_found_fault(round):
+            told.add(rank)
+
+    with ThreadPoolExecutor(len(peers)) as threads:
+        for generation in range(generations):
+            list(threads.map(partial(test, generation), range(len(peers))))
+    assert blamed == set(dead) and len(told) == len(peers)
+
+
+def test_a_connect_is_no_progress_once_a_dead_path_has_been_found(monkeypatch):
+    """The leader would otherwise put off the eviction for as long as any connect may take."""
+    for name in ("in_background", "PortWatch"):
+        monkeypatch.setattr(f"spareline.gradients.rounds.{name}", Mock())
+    rounds, lane = Rounds(MagicMock(), Mock(), Mock()), Mock(is_aborted=False, met_at=math.inf)
+    rounds.host = Mock()
+    type(lane).is_connecting = PropertyMock(side_effect=[True] * 5 + [False])
+    rounds._ports.has_found_fault.side_effect = [False] * 2 + [True] * 3
+    rounds._watch_gloos_connect(Mock(lane=lane, called_off_at=None))
+    assert rounds.host.count_collective.call_count == 2
 
 
 @pytest.mark.parametrize("case", ["silent", "moving", "hung"])

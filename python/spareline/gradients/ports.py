@@ -46,8 +46,6 @@ _UNKNOWN = -1.0
 
 # Each host has two partners in these, even if one turn is its bye.
 _TURNS = 3
-# A connect that hangs is redone only late, so its hosts go on to test further paths.
-_TESTS_OF_A_CONNECT = 3
 # A path is slow if another is this many times as fast.
 _SLOW_FACTOR = 8
 # Messages double in size, so that one test suits every rate.
@@ -107,6 +105,10 @@ class PortWatch:
         self._testing: Round | None = None
         self._demanded: Round | None = None
         self._findings: tuple[Round | None, list[Peer]] = None, []
+        #: The latest round in which a test has found any host at fault.
+        self._faulty: Round | None = None
+        #: Counts the series of turns, so that each test goes on to other paths than the last.
+        self._series = 0
         #: A step and a lane for which an exchange was given up although it was only slow. If the
         #: leader asks the same hosts again, it cannot do without any, and they must finish.
         self._given_up: object = None
@@ -126,6 +128,10 @@ class PortWatch:
 
     def is_testing(self, round: Round) -> bool:
         return self._testing is round
+
+    def has_found_fault(self, round: Round) -> bool:
+        """All hosts of the lane say the same, whichever is at fault."""
+        return self._faulty is round
 
     def unreachable(self, round: Round) -> list[Peer]:
         """The other ends of this host's bad paths, if a test has found that it is at fault."""
@@ -195,18 +201,28 @@ class PortWatch:
                     in_background("port test", partial(self._accompany, round, meter.paths))
                     if is_nccl:
                         round.give_up("it is late, so its hosts test their ports")
-                    for nth in range(min(_TESTS_OF_A_CONNECT, -(-(lane.size - 1) // _TURNS))):
-                        is_idle = not all(board.gather(lane.is_connected or is_nccl))
-                        test = f"{name}/{nth}", round.roster.round[1] + nth
-                        ends = self._own_bad_paths(round, *test, board, meter, is_idle=is_idle)
-                        if ends or not is_idle:
-                            break
+                    ends = self._play_series(round, name, board, meter)
                 if ends:
                     self._blame_self(round, ends)
         finally:
             meter.paths.close()
             forget_store(lane.peers[0], name)
             self._testing = None if self._testing is round else self._testing
+
+    def _play_series(self, round: Round, name: str, board: "_Board", meter: "_Meter") -> list[Peer]:
+        """A connect that hangs is redone only late, so until then further paths are tested."""
+        lane, ends = round.lane, list[Peer]()
+        last_start = lane.met_at + timeouts.GLOO_CONNECT_S - timeouts.PROBE_PAIR_S
+        first = int(max(board.gather(self._series)))
+        for series in range(first, first + math.ceil((lane.size - 1) / _TURNS)):
+            is_idle = not all(board.gather(lane.is_connected or _is_nccl(lane)))
+            self._series, test = series + 1, f"{name}/{series}"
+            ends = self._own_bad_paths(round, test, series, board, meter, is_idle=is_idle)
+            if self.has_found_fault(round) or not is_idle:
+                break
+            if any(board.gather(time.monotonic() > last_start)):
+                break
+        return ends
 
     def _silent_stores(self, lane: Lane) -> list[Peer]:
         """Those of the lane's first host, of two neighbours and of the witness that are silent."""
@@ -265,6 +281,8 @@ class PortWatch:
             # The leader blames nobody while a run starts. That slowness must not become the usual.
             for waits in self._waits.values():
                 waits.extend([0.0] * (_WAITS_KEPT - len(waits)))
+        if bad:
+            self._faulty = round
         if lane.rank in bad:
             _log.warning("%s has these rates by rank, in bytes a second: %s", lane.name, rates)
         return [peers[end] for end in bad.get(lane.rank, [])]

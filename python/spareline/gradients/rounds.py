@@ -455,6 +455,9 @@ class Rounds:
         """The leader would take it for a stall, and its redo would begin the same connect again."""
         lane = round.lane
         while lane.is_connecting and not (lane.is_aborted or exiting.wait(_POLL_S)):
+            # The leader evicts nobody for a path whose other end reports progress.
+            if self._ports.has_found_fault(round):
+                return
             is_early = lane.has_met and time.monotonic() < lane.met_at + timeouts.GLOO_CONNECT_S
             if round.called_off_at is None and (is_early or lane.connect_quiet_s < 5 * _POLL_S):
                 self.host.count_collective()
