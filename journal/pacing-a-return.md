@@ -27,7 +27,7 @@ A returning host may hold twice as many bytes of sums as it has received of an u
 If the chunk gets a third of the link, the limit is never reached and nobody waits. Otherwise each commit waits until the link has carried that step's
 sum and half as many bytes of state. A whole state must then gain a step in each step, so catching up takes no more steps than the copy did.
 
-A wait is at most `late_max_s`, so the 30 s hold. To keep one bad link from slowing the run for good, a return has an allowance: six full waits, plus the time
+A wait is at most `late_max_s`, so the 30 s hold. A new leader counts from when it saw the step begin, since a fresh count made a gap of 40 s. To keep one bad link from slowing the run for good, a return has an allowance: six full waits, plus the time
 of the group's absence divided by the number of groups. That is what the absence costs in any case. A return that has used its allowance gets no wait until it has earned as much again.
 
 A transfer that takes too long is now tried once more, because a short dip of the network is the cheapest explanation. After that, the waits for

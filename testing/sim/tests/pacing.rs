@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
-use spareline_protocol::{NeedsGroup, StoredSumsMode};
+use spareline_protocol::{NeedsGroup, Step, StoredSumsMode};
 use spareline_sim::{Disk, Fault, Shape, World};
 
 const GRADIENT_BYTES: u64 = 3_200_000;
@@ -103,4 +103,25 @@ fn a_return_that_cannot_finish_costs_little_and_raises_a_warning() {
 fn chunks_that_cost_the_run_more_than_a_transfer_make_way_for_one() {
     let shape = Shape { wants_transfer: true, chunk_time: secs(5), ..shape(2.0, 100, 24) };
     assert_returns(shape, secs(80));
+}
+
+/// A kill just before the election makes the round younger than its step.
+#[test]
+fn a_new_leader_does_not_begin_the_wait_anew() {
+    let crash = |node| Fault::Crash { node, disk: Disk::Kept, loses_power: false };
+    for loses_group in [false, true] {
+        let mut world = without_a_group(shape(60.0, 3, 24));
+        let mut step = world.committed();
+        while world.run_until(secs(17), |it| it.committed() > step) == Ok(true) {
+            step = world.committed();
+            assert!(step < Step(100), "no commit has waited");
+        }
+        if loses_group {
+            world.inflict(crash(holder(&world, "g1r0")), FOR_GOOD);
+        }
+        assert_eq!(world.run_for(secs(2)), Ok(()));
+        assert_eq!(world.committed(), step);
+        world.inflict(crash(world.leader().unwrap()), FOR_GOOD);
+        assert_eq!(world.run_until(secs(10), |it| it.committed() > step), Ok(true));
+    }
 }

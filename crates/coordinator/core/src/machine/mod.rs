@@ -61,6 +61,8 @@ pub struct Coordinator {
     deadline_age: EndingAge,
     /// The run's step and generation, and when this coordinator learned of them.
     round_seen: (Option<(Step, Generation)>, Now),
+    /// When it learned of that step.
+    step_seen_at: Now,
     leadership: Option<Leadership>,
     links: HostLinks,
     leaderless_check_at: Now,
@@ -79,6 +81,7 @@ impl Coordinator {
             ending_age: EndingAge::new(config.known_ending),
             deadline_age: EndingAge::new(config.known_ending),
             round_seen: Default::default(),
+            step_seen_at: Now::ZERO,
             config,
             former_stores: BTreeMap::new(),
             replica,
@@ -412,6 +415,9 @@ impl Coordinator {
             }
             if outputs.is_empty() {
                 let round = self.run_state().map(|it| (it.position(), it.generation()));
+                if round.map(|it| it.0) != self.round_seen.0.map(|it| it.0) {
+                    self.step_seen_at = now;
+                }
                 if round != self.round_seen.0 {
                     self.round_seen = (round, now);
                 }
@@ -548,7 +554,10 @@ impl Coordinator {
             if let (Some((step, _)), seen_at) = self.round_seen
                 && step == run_state.position()
             {
-                leader.inherit_round(now.saturating_sub(seen_at));
+                leader.inherit_round(
+                    now.saturating_sub(seen_at),
+                    now.saturating_sub(self.step_seen_at),
+                );
             }
             if let Some((_, age)) = self.deadline_age.at(now) {
                 leader.inherit_deadline(run_state, age);

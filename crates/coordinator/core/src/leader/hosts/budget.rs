@@ -32,11 +32,6 @@ impl Budget {
         self.elapsed < self.usual + self.unit
     }
 
-    /// Whether a wait that may make the step this much late can go on.
-    pub fn may_wait(self, late_max: Duration) -> bool {
-        self.elapsed < self.usual + late_max
-    }
-
     /// Whether the step is in time if it commits after this much more.
     pub fn affords(self, time: Duration) -> bool {
         self.elapsed + time < self.usual + self.unit * 6
@@ -65,6 +60,12 @@ impl View<'_> {
             usual: self.timing().step.get(),
             unit: self.timeouts().late_max.max(Timeouts::default().late_max) / 4,
         }
+    }
+
+    /// Whether the step can still wait for a returning group. An earlier leader may have waited already.
+    pub(crate) fn affords_wait_for_return(&self) -> bool {
+        let Budget { elapsed, usual, .. } = self.budget();
+        self.timing().before_office + elapsed < usual + self.timeouts().late_max
     }
 
     /// The longest pass that a participant has lately reported. This visits every section.

@@ -109,6 +109,8 @@ pub(crate) struct TimingStats {
     evaluated: (Duration, Now),
     /// How old the round was when this leader took office. An evaluation that still goes on has taken that time.
     pub unwatched: Duration,
+    /// How old the step was then.
+    pub before_office: Duration,
     /// When some rank was last seen to have no live copy of its state, or one whose update is put off.
     pub lacked_copy_at: Now,
     /// How often the step in flight was started again with the same groups, other than by a review.
@@ -176,7 +178,7 @@ impl TimingStats {
         (self.standstill, self.exchange) = (Duration::ZERO, Duration::ZERO);
         (self.evaluation, self.unwatched) = (Duration::ZERO, Duration::ZERO);
         self.own_passes.clear();
-        self.paced = Duration::ZERO;
+        (self.paced, self.before_office) = (Duration::ZERO, Duration::ZERO);
         self.evaluated = (Duration::ZERO, now);
     }
 

@@ -80,7 +80,7 @@ impl Pacing {
             && run_state.participants().len() > 1
             && !run_state.is_step_awaited()
             && view.signalled().all(|host| !view.is_alive(host) || !view.participates(host));
-        let has_time = view.budget().may_wait(view.timeouts().late_max);
+        let has_time = view.affords_wait_for_return();
         // After a longer gap, the round has been redone or paused in the meantime.
         let since = |at| view.now.saturating_sub(at).min(view.heartbeat_timeout);
         let elapsed = self.waited.1.map_or(Duration::ZERO, since);

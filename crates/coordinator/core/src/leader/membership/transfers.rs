@@ -73,7 +73,7 @@ impl Transfers {
             let times = senders.filter(|it| it.phase == HostPhase::Transfer).map(|it| it.elapsed);
             let shortest = times.min();
             let recalls = transfer.to.iter().map(|it| self.attempts(view, it).recalls).max();
-            let has_time = view.budget().may_wait(view.timeouts().late_max);
+            let has_time = view.affords_wait_for_return();
             let limit = limit(view) * (1 << recalls.filter(|_| has_time).unwrap_or(0));
             if shortest.is_some_and(|time| time > limit) {
                 self.on_slow_copy(view, &transfer.to);
