@@ -105,17 +105,24 @@ fn chunks_that_cost_the_run_more_than_a_transfer_make_way_for_one() {
     assert_returns(shape, secs(80));
 }
 
+/// A run whose step in flight is 17 s old, because its commit waits for a return.
+fn in_a_long_wait() -> World {
+    let mut world = without_a_group(shape(60.0, 3, 24));
+    let mut step = world.committed();
+    while world.run_until(secs(17), |it| it.committed() > step) == Ok(true) {
+        step = world.committed();
+        assert!(step < Step(100), "no commit has waited");
+    }
+    world
+}
+
 /// A kill just before the election makes the round younger than its step.
 #[test]
 fn a_new_leader_does_not_begin_the_wait_anew() {
     let crash = |node| Fault::Crash { node, disk: Disk::Kept, loses_power: false };
     for loses_group in [false, true] {
-        let mut world = without_a_group(shape(60.0, 3, 24));
-        let mut step = world.committed();
-        while world.run_until(secs(17), |it| it.committed() > step) == Ok(true) {
-            step = world.committed();
-            assert!(step < Step(100), "no commit has waited");
-        }
+        let mut world = in_a_long_wait();
+        let step = world.committed();
         if loses_group {
             world.inflict(crash(holder(&world, "g1r0")), FOR_GOOD);
         }

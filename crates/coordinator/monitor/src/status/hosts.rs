@@ -154,6 +154,7 @@ pub fn overdue_step(status: &Status, view: View) -> Option<String> {
         computed.is_none_or(|step| step <= run_state.position()).then_some((slot, record))
     });
     let awaited = match (late.next(), late.count()) {
+        (None, _) if view.is_paced() => "a worker that is copying the state to catch up".into(),
         (None, _) => "the exchange of gradients".into(),
         (Some((slot, host)), 0) => format!("{slot} on {}", host.name),
         (Some((slot, host)), more) => format!("{slot} on {} and {more} more", host.name),

@@ -86,7 +86,7 @@ impl<'a> View<'a> {
     }
 
     /// Whether the round has all its votes, and its commit is put off for a returning group.
-    pub(crate) fn is_paced(&self) -> bool {
+    pub fn is_paced(&self) -> bool {
         !self.timing().paced.is_zero() && self.votes().is_complete()
     }
 
