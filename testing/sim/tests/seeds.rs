@@ -45,6 +45,12 @@ fn a_preemption_under_faults_leaves_the_last_step_in_the_store() {
     assert!(result.counts.preemptions > 50);
 }
 
+/// A host is late with a long batch, which a resize then deals to another group.
+#[test]
+fn a_usual_batch_after_a_resize_shows_nothing_about_a_late_host() {
+    assert_eq!(campaign(81_002_105..81_002_106, 1).failures, []);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..10 {

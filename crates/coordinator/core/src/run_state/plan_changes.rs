@@ -221,8 +221,9 @@ impl RunState {
         self.cancel_transfer(out);
         self.set_participants(staying, false, out);
         removed.into_iter().for_each(|host| self.release(host, out));
-        // The batches are dealt anew, so a group's next is no longer the one that failed.
+        // The batches are dealt anew, so a group's next is no longer the one that failed or was late.
         self.reviews.deferred.clear();
+        self.reviews.late_batches.settle(|_| true);
         self.assignments.resize(groups, self.log_id.index);
 
         self.absences.resize(self.absences.len().max(groups as usize), self.position.0);
