@@ -7,6 +7,17 @@ since replaced; [this entry](names-and-layout.md) has the table.
 
 | | |
 |---|---|
+| **Where the time goes** | |
+| [The first table](the-first-table.md) | 48 groups on separate machines, beside plain PyTorch and the limit. |
+| [Times in every vote](times-in-every-vote.md) | How the leader learns which machine delayed a commit, and in which phase. |
+| [Checksums by the bucket](checksums-by-the-bucket.md) | The check for edited gradients leaves the micro-batches. |
+| [Whichever disk is faster](whichever-disk-is-faster.md) | A commit takes the first copy of the gradient log. |
+| [One copy before the commit](one-copy-before-the-commit.md) | Each of two disks writes another half first. |
+| [Adding up zone by zone](adding-up-zone-by-zone.md) | An exchange in stages, for pods and sites. |
+| [A connect is progress](a-connect-is-progress.md) | Why one kill stopped 192 groups. |
+| [Native process groups](native-process-groups.md) | PyTorch's own collectives, at the price of restarting a broken group. |
+| [Pacing a return](pacing-a-return.md) | The run slows down for a group that could never catch up. |
+| [Restarting a sick process](restarting-a-sick-process.md) | A new process comes before any blame. |
 | **The step** | |
 | [Direct exchange, or a chain](direct-or-chain.md) | Four ways to add gradients, from 8 to 480 groups. |
 | [One failure detector](one-failure-detector.md) | Hosts say what they are doing, and one rule replaces five. |
@@ -70,6 +81,9 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Hosts stay connected to every coordinator](standing-connections.md) | Failover without reconnects, and captains. |
 | [One thread reads the sockets and decides](one-thread-decides.md) | The coordinator's runtime. |
 | **Checkpoints** | |
+| [One deadline for a stop](one-deadline-for-a-stop.md) | A pre-emption takes its waits from the time of the kill. |
+| [A checkpoint from before the last check](a-checkpoint-from-before-the-last-check.md) | What is left to go back to when a sample catches a faulty GPU. |
+| [Beginning at a loaded step](beginning-at-a-loaded-step.md) | Moving a run in from Megatron or a plain script. |
 | [The checkpoint storm](checkpoint-storm.md) | Everyone flushing at once, against pacing the store. |
 | [What a save costs](what-a-save-costs.md) | A noisy benchmark, fresh memory, and why direct writes lost. |
 | [Choosing a restore only when it is sure](choosing-a-restore.md) | Which checkpoint, and how long to wait for it. |
@@ -117,6 +131,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Which part of which tensor a rank holds](layouts.md) | Each tensor has a `Layout`, so another way of sharding is one file. |
 | [A Helm chart](a-helm-chart.md) | Why hosts stay a StatefulSet, when an ended run loses its pods, and how a run begins only once. |
 | **Proof** | |
+| [Cores for each test](cores-for-each-test.md) | One queue for all suites, in place of stages. |
 | [The simulator, and what it found](simulation.md) | Some fifty bugs, each with its seed. |
 | [Random faults that reach the lost commits](random-faults.md) | A judge without excuses, shown on the old rule. |
 | [A million seeds](a-million-seeds.md) | What the rarest failures were, and which of them were the checker's. |

@@ -47,6 +47,17 @@ A checksum's own tensor and a set for each storage also made 2,268 objects a ste
 That took a skipped micro-batch from about 8 ms more than plain PyTorch's to 3.4 to 5 ms more, in CPU time on a busy machine.
 There, with only two groups, `many-tensors-16` then took 1.06 and 1.07 times plain's step. That does not compare with the table, and this change has not been timed alone on a quiet machine. Each host still had one full collection.
 
+With this and the gradient log's changes together, on a quiet machine with four shapes at a time and a save in every ten steps, commit 19ba6b09 took turns with 32029722:
+
+| Against plain PyTorch, in three runs | 32029722 | 19ba6b09 |
+|---|---|---|
+| `many-tensors-16` | 2.18, 2.32, 2.21 | 1.07, 1.19, 0.95 |
+| `short`, in ms more | 49, 35, 29 | 15, 39, 32 |
+| `hsdp2` | 0.995, 1.047, 1.015 | 1.020, 1.040, 0.899 |
+| `ddp4` | 1.025, 1.012, 1.009 | 1.015, 1.031, 1.004 |
+
+Only the first row is outside the noise. Ratios below 1 come from slow runs of plain PyTorch.
+
 ## What stands in the way
 
 These are CPU times of one micro-batch with 1,134 tensors, in one process on a busy machine, where plain PyTorch took 25 ms.
