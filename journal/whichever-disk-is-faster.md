@@ -19,8 +19,7 @@ The last two matter only if a step is shorter than the slow sync. They are back-
 | The vote does not wait at all | It worked, but every report of a sync then needs a message of its own, even from a disk that takes 0.1 ms. |
 | **The vote waits 1 ms** | Chosen. That is what a later report lingers in a lead, which sends all that have come in that time in one message. |
 
-Without that millisecond, three simulated tests with fixed seeds failed, because more messages shift the random draws. We ran two of them on 200 seeds each.
-Undeclared noise cost a host in one seed, both before and after. A step committed after a change of leader amid a dispute in two seeds after, and in none before. That is too few to tell a cause from chance, and we did not trace them.
+Without that millisecond, three simulated tests with fixed seeds fail. [We traced them](#the-tests-that-fail-without-the-wait), and no check depends on the wait.
 
 A report of a sync used to wake the leader, and a wake that commits nothing scans the hosts. Now only the report that ends the wait does.
 
@@ -79,3 +78,39 @@ The figure is how many steps the durable step lagged at most, some time after th
 
 Halves had made the last case the usual one, since both hosts of a pair now send to their groups' other rank.
 The first rule has a price. With two groups and one sync of 250 ms, 10 s had 35 steps before. They have 17 with halves, because the simulated disk takes as long for a half as for a whole.
+
+## The tests that fail without the wait
+
+Other messages shift the simulator's random draws, and each of the three tests needs lucky ones. With other seeds, each also fails on 32029722.
+
+**`hosts_with_exact_kernels_have_no_noise_whenever_the_leader_changes`** scales each result by a random factor from 0.95 to 1.05, and expects no commit after a dispute.
+With two groups and seed 3, step 4 commits at 12.1 s, before the test crashes the leader. These are the norms that the hosts reported, and the tolerance is 1%:
+
+| Batch | Try | By g0 | By g1 | Apart |
+|---|---|--:|--:|--:|
+| g1's | First | 2.692 | 2.576 | 4.3%, so the step is retried |
+| g1's | Second | 2.715 | 2.711 | 0.2% |
+| g0's | Second | 2.059 | 2.047 | 0.6% |
+
+Both checks of the second try had ended before the commit, and both agreed. Since g0 was also within 1% of its first result, the leader saw what it would see if g1 had erred once.
+[The rule](../crates/coordinator/core/src/leader/verification/README.md#when-groups-disagree) then lets the step commit. This is [an error that all compared machines share](bugs/faulty-arithmetic-that-stays.md), so the test's claim holds for most seeds but not for all.
+
+Seed 181 is alike. So are seeds 296, 378 and 401 on 32029722, where the leader changes amid the dispute: in each, the last try agrees on both batches, and one host has repeated its result.
+
+| Code, with two groups | Seeds that commit within three tries |
+|---|---|
+| No wait | 5 of 600 |
+| The wait of 1 ms | 6 of 600 |
+| 32029722 | The same 6 of 600 |
+| 32029722, `stored_sums = "off"` | 3 of 300 |
+| 32029722, `stored_sums = "trailing"` | 2 of 300 |
+
+The leader crashed after 0 to 14 s, as in the test. Without the wait, none of 80 runs with three, four or six groups committed.
+
+The log keeps only the results of disputed batches. With seed 3, both hosts were over 3% from their first results for g0's batch, and the leader no longer knew those. To keep them would make such commits rarer. We have not tried it.
+
+**`undeclared_noise_halts_the_run_names_its_size_and_seldom_costs_a_host`** allows no blamed host in 12 seeds with two groups. With seed 6, one host got three results within 0.8% of each other.
+A spare then came within 0.2% of one of the other host's results, and the two outvoted it. That happens in 1 of 120 seeds, both without the wait and on 32029722.
+
+**`a_group_on_trial_is_slack_that_a_fault_can_use`** fails before its fault. It waits until both slow groups sit out the same step, but with seed 0 their hosts are replaced one step apart, and that never happens.
+Only two of six seeds reach that state, with the wait, without it and on 32029722.
