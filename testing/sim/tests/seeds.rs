@@ -73,3 +73,9 @@ fn races_that_only_seeds_have_shown() {
         assert!(campaign(seed..seed + 1, 1).failures.is_empty(), "seed {seed}");
     }
 }
+
+/// The save that a step waits for replaces the older checkpoint on the disks, with no change between.
+#[test]
+fn full_disks_give_up_a_stored_checkpoint_as_soon_as_a_newer_one_is_complete() {
+    assert_eq!(campaign(6_900_000_800_198..6_900_000_800_199, 1).failures, []);
+}

@@ -193,6 +193,7 @@ impl World {
             }
             _ => {}
         }
+        self.note_lack_of_room(by);
         if matches!(change, Change::Assigned { .. } | Change::Participants { .. }) {
             self.check_blocks(by);
         }

@@ -32,7 +32,13 @@ impl World {
         }
         let ledger = Rc::make_mut(&mut self.checker.ledger);
         ledger.release_saved_sums(|step| self.checker.replay.resumes_at(step));
-        ledger.release_stored_checkpoints();
+    }
+
+    /// Call this once the ledger has a change, since the run may act on that before its next one.
+    pub(super) fn note_lack_of_room(&mut self, by: Node) {
+        if self.run_state_of(by).is_some_and(|it| it.stored_sums().lacks_disk()) {
+            Rc::make_mut(&mut self.checker.ledger).release_stored_checkpoints();
+        }
     }
 
     /// The files that a host's disk has had for longer than `sum_write`. A clock may run a little fast.
