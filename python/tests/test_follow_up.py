@@ -2,6 +2,7 @@
 
 import json
 from contextlib import suppress
+from functools import partial
 from io import StringIO
 from unittest.mock import MagicMock
 
@@ -13,6 +14,7 @@ import stub_host
 from cluster import Cluster
 from spareline._native import Roster, Task
 from spareline.gradients.averaging import Gradients
+from spareline.parallel.replica_group import ReplicaGroup
 from spareline.state.state import State
 from spareline.training.follow_up import FollowUp
 from trainer_faults import stopping_after, use_stub
@@ -185,7 +187,9 @@ def test_the_scripts_own_error_ends_its_work(stub, has_for_loop: bool):
 @pytest.mark.parametrize("failure", [None, "a rank is gone"])
 def test_work_that_trips_over_a_lost_ranks_garbage_stays_owed(failure: str | None):
     follow_up = FollowUp(trainer := MagicMock())
-    trainer.sharding.group.router.failure = failure
+    group = trainer.sharding.group
+    group.router.failure = failure
+    group.is_broken_after = partial(ReplicaGroup.is_broken_after, group)
     follow_up.connect(MagicMock())
     follow_up.begin(4)
     follow_up.fail(IndexError())
