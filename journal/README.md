@@ -9,6 +9,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 |---|---|
 | **Where the time goes** | |
 | [The first table](the-first-table.md) | 48 groups on separate machines, beside plain PyTorch and the limit. |
+| [The second table](the-second-table.md) | The same after the first speed work, and between two sites. |
 | [Times in every vote](times-in-every-vote.md) | How the leader learns which machine delayed a commit, and in which phase. |
 | [Checksums by the bucket](checksums-by-the-bucket.md) | The check for edited gradients leaves the micro-batches. |
 | [Whichever disk is faster](whichever-disk-is-faster.md) | A commit takes the first copy of the gradient log. |

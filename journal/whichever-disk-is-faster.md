@@ -56,6 +56,9 @@ The same shape, in three turns on a crowded machine, with development builds. Ea
 | 32029722 | 15.4, 17.2, 14.0 | 260.7, 263.3, 262.6 |
 | 06bd55c6 | 11.7, 13.3, 13.5 | 13.9, 18.0, 13.0 |
 
+This change alone, 0aa5ab4d against its parent, with release builds in turns on a machine of its own: with sound disks a commit waited 6.8, 8.8 and 6.2 ms, against 18.4, 11.6 and 9.3.
+With one sync of 250 ms it waited 8.2 and 9.3 ms, against 256. The other three runs with a slow disk were cut off by too short a limit on the benchmark's time.
+
 With one disk that takes 0.4 s for a sync, a PyTorch run with steps of 0.54 s kept 101% of its pace, where it had kept 67 to 71%. With syncs of 80 ms on the leader, the lead moved and the run kept 100%, where it had kept 77%. Each is one run on a crowded machine.
 
 At 48 groups of 512 scripted workers, with syncs of 10 to 20 ms that all end after the votes, the time from the last vote to the announcement rose by 15 ms, from 25 to 40. So the leader adds nothing to the syncs themselves (`spareline-leader-load --free launch --steps 8 --sync-ms 20 steps`, a development build on a crowded machine).
