@@ -76,3 +76,13 @@ One line in `.ci/run` turns them on.
 **The release build** is unchanged. Of its 990 s of user time in the compiler, `spareline-cli` takes 138, `spareline-coordinator-core` 131, `spareline-coordinator` 69,
 `object_store` 53 and `spareline-store` 50. The crates that no step waits for, such as the command, the drills, the audit and the planner, add up to about a quarter.
 Halving the time would mean optimizing the coordinator and the store less.
+
+## Two whole runs
+
+On 20 cores beside other work, `.ci/run` took 49 minutes. On all 32, with the builds and the environments made beforehand, it took 27, and a cold start adds about 5. So the goal of 20 minutes is missed.
+All suites but the main Python one had ended after 16 minutes, and its 540 runs of real processes are what is left.
+
+In the second run, two of its tests failed that had passed in the first.
+
+- A SIGTERM during `on_step` ended a worker. The log fits a handler that ran after the hook had looked for the script's flags, but before `on_step` began. The hook now looks last. The other worker saved the run, but then stayed after its hold had ended, which is not fixed.
+- An exchange among three threads lost a peer, in `test_any_bit_that_flips_in_a_block_that_has_come_is_sent_again`. It did not recur in about a thousand repeats on idle cores, and the cause is unknown.

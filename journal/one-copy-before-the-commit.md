@@ -38,3 +38,15 @@ Counting the bytes is not enough either, since one part of a block may come twic
 
 The keeper was the group's next rank, which for seven ranks of eight is on the sender's own machine. It is now the rank half way round the group, so a stripe outlasts the loss of both machines of its pair.
 Dropping that copy would save wear, but a durable step must outlast the loss of a rank. All third copies now cross the hosts' own network, after the commit: about 0.5 GB for each machine and step at 48 × 512, by arithmetic.
+
+## Other shapes, with all changes together
+
+Commit d185eaf5 took turns with 32029722 on a machine of its own, three shapes at a time, with `steps.py --noisy --steps 10`.
+
+| Against plain PyTorch, in three runs | 32029722 | d185eaf5 |
+|---|---|---|
+| `slow-disk` | 1.136, 1.087, 1.131 | 1.076, 1.103, 1.065 |
+| `link-bound` | 1.076, 1.094, 1.112 | 1.083, 1.087, 1.079 |
+| `launch-bound` | 1.00, 0.93, 1.40 | 1.07, 0.72, 0.84 |
+
+Spareline's own step in `slow-disk` fell from 2,606 to 2,645 ms to 2,533 to 2,578. The other two shapes did not change beyond their noise.
