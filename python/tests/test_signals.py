@@ -5,9 +5,14 @@ import sys
 from pathlib import Path
 
 import pytest
+import torch
 
 from cluster import PATIENCE_S, Cluster
 from cluster.processes import family
+from spareline import signals
+from spareline.flags import Flags
+from spareline.state.state import State
+from spareline.training import step_hook
 from test_launchers import Machines, machines  # noqa: F401
 from test_preemption import stored_step, terminate
 
@@ -140,3 +145,30 @@ class Results:
 sys.keep, os.results = [os, output], Results()
 """
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "written\n"
+
+
+def test_a_flag_that_is_set_just_before_on_step_does_not_cut_it_short(monkeypatch):
+    model, counts, stop = torch.nn.Linear(2, 1), {"steps": 0}, []
+    state = State(model, [torch.optim.SGD(model.parameters(), 0.1)], {"counts": counts})
+    monkeypatch.setattr(signals, "flags", Flags())
+    monkeypatch.setattr(step_hook, "has_caught_sigterm", lambda: True)
+    noting = Flags.noting
+
+    def handler() -> None:
+        stop.append(True)
+
+    def noting_after_a_signal(flags: Flags, *arguments):
+        with noting(signals.flags, handler):
+            handler()
+        return noting(flags, *arguments)
+
+    def on_step() -> None:
+        if stop:
+            raise SystemExit
+        counts["steps"] += 1
+
+    hook = step_hook.StepHook(state)
+    hook.call(on_step)
+    monkeypatch.setattr(Flags, "noting", noting_after_a_signal)
+    hook.call(on_step)
+    assert counts == {"steps": 2} and isinstance(hook.put_off, SystemExit)

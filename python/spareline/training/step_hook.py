@@ -47,7 +47,7 @@ class StepHook:
         )
         self._moments = [SmallState.of(state, extras)] if self.may_be_repeated else []
         self.has_work, self._is_running = False, True
-        complete, self.flags = self._prepare_to_complete(on_step), Flags(only_plain=True)
+        complete, self.flags = None, Flags(only_plain=True)
         noting = (
             self.flags.noting(on_step, lambda: self.has_work) if self._moments else nullcontext()
         )
@@ -59,6 +59,8 @@ class StepHook:
 
         try:
             with self._putting_off_exits(), noting:
+                # This comes last, because the script's handler may run at any point before it.
+                complete = self._prepare_to_complete(on_step)
                 on_step()
         except (SparelineError, GroupBroken, RunExit):
             raise
