@@ -20,7 +20,7 @@ use spareline_protocol::{LogId, Refusal, RunId, RunSpec};
 
 /// The version of the file's format. Raise it with every change to the encoding of this file, of an
 /// entry or of the run state.
-const FORMAT_VERSION: u32 = 43;
+const FORMAT_VERSION: u32 = 44;
 
 pub const FILE: &str = "log.redb";
 const ROOM_FILE: &str = "room";
