@@ -2,10 +2,11 @@
 //!
 //! | Event | Everyone waits for | Its group is out for |
 //! |---|---|---|
-//! | A worker crashes | `reconnect_s` and the exchange, less what was left of the step | the spare's warm-up, `rendezvous_s`, the resync and `rejoin_steps` |
+//! | A worker crashes | `reconnect_s`, which begins only after the pass, and the exchange if that had begun | the spare's warm-up and `warmup_passes`, `rendezvous_s`, the resync and `rejoin_steps`; with native process groups, also `start_s` |
 //! | It falls silent | that, and `silence_s` less what was left of the step | that, after `grace_s` |
 //! | It hangs | the longest of `hang_s`, `hang_steps` and what two steps of its group are worth | that, after it is noticed |
 //! | It is slow | `slow_steps` slow steps, or two hangs if it is that slow; every step, if it is not worth evicting | that, after it is noticed |
+//! | It is late once | the delay; or, if that exceeds the limit for a hang, the limit and `reconnect_s` | the delay, the resync and `rejoin_steps` |
 //! | A link to a peer breaks | four thirds of `link_timeout_s` | that, after it is noticed |
 //! | A group returns | the transfer at `transfer_fraction` of `link_gbit`, and half of `reconnect_s`; nothing if that copy would be too slow, and chunks serve | `check_steps`, for which all wait with a `"constant"` batch |
 //! | The leader falls silent | `failover_s`; a crash costs nothing | |
@@ -13,7 +14,8 @@
 //! | A lane is lost | the processes' start, the load, and the replay from the newest checkpoint | |
 //!
 //! A fault of one GPU takes a whole machine block of spares. While a block is borrowed from another
-//! domain, every step pays `borrowed_link_s`. A replay is assumed to recompute every step.
+//! domain, every step pays `borrowed_link_s`. A replay loads its steps from the gradient log, and
+//! recomputes them if there is no log or the disks are lost.
 
 use serde::{Deserialize, Serialize};
 
@@ -34,12 +36,21 @@ pub struct Costs {
     pub link_timeout_s: f64,
     /// A slow host that stays under the limit for a hang is tolerated for this many steps.
     pub slow_steps: f64,
+    /// Whether the leader waits for a late host until that has cost as much as evicting its group.
+    pub weighs_evictions: bool,
+    /// Whether a host that is too slow to keep, but not slow enough to evict, is swapped for a spare
+    /// once its delays have cost as much as the swap.
+    pub swaps_slow_hosts: bool,
     /// The time from when the leader falls silent until the next leader commits.
     pub failover_s: f64,
     /// The time from the restart of a coordinator that restores the majority until the next commit.
     pub gate_s: f64,
     /// The time in which the remaining groups abort their communicators and connect new ones.
     pub reconnect_s: f64,
+    /// The fraction of the evictions after which the remaining groups must connect anew.
+    pub reconnect_fraction: f64,
+    /// The passes that a new process runs to test the script, before it may join.
+    pub warmup_passes: f64,
     /// The time in which a group with a new host connects its own communicators.
     pub rendezvous_s: f64,
     /// The steps that a group misses on top of its resync, the one in flight included.
@@ -63,9 +74,13 @@ impl Default for Costs {
             hang_steps: 0.125,
             link_timeout_s: 0.7,
             slow_steps: 5.0,
+            weighs_evictions: false,
+            swaps_slow_hosts: false,
             failover_s: 0.4,
             gate_s: 1.4,
             reconnect_s: 4.0,
+            reconnect_fraction: 1.0,
+            warmup_passes: 8.0,
             rendezvous_s: 30.0,
             rejoin_steps: 1.0,
             check_steps: 1.0,

@@ -43,6 +43,15 @@ pub enum Kind {
         /// Its compute takes this many times as long.
         factor: f64,
     },
+    /// The host is late in one step, by the fault's `for_s`, and is otherwise healthy.
+    Delay,
+}
+
+impl Kind {
+    /// Whether plain PyTorch could not train on.
+    pub(crate) fn is_fatal(self) -> bool {
+        !matches!(self, Self::Slow { .. } | Self::Delay)
+    }
 }
 
 /// The machines that a fault affects.
@@ -117,6 +126,13 @@ impl Rates {
         blackouts_per_day: 0.0,
         repair_hours: 0.0,
         coordinator_repair_hours: 0.0,
+        slow_per_day: 0.0,
+        slow_fraction: 0.0,
+        slow_hours: 0.0,
+        delays_per_day: 0.0,
+        delay_s: 0.0,
+        disk_stall_fraction: 0.0,
+        disk_stall_s: 0.0,
     };
 
     pub(crate) fn draw_kind(&self, rng: &mut StdRng) -> Kind {
@@ -134,29 +150,29 @@ impl Plan {
         self.validate()?;
         let rates = &self.faults;
         let machines_per_day = rates.hosts_per_day * rates.machine_fraction;
+        let slow = Kind::Slow { factor: 1.0 + rates.slow_fraction };
+        // A domain loses its power or its switch, so its sockets stay open.
+        let silence = Some(Kind::Silence);
         let streams = [
-            (Target::AnySlot, rates.hosts_per_day - machines_per_day, rates.repair_hours),
-            (Target::AnyMachine, machines_per_day, rates.repair_hours),
-            (Target::AnyDomain, rates.domains_per_day, rates.repair_hours),
-            (Target::Leader, rates.leaders_per_day, rates.coordinator_repair_hours),
-            (Target::Blackout, rates.blackouts_per_day, 0.0),
+            (Target::AnySlot, None, rates.hosts_per_day - machines_per_day, rates.repair_hours),
+            (Target::AnyMachine, None, machines_per_day, rates.repair_hours),
+            (Target::AnyDomain, silence, rates.domains_per_day, rates.repair_hours),
+            (Target::Leader, silence, rates.leaders_per_day, rates.coordinator_repair_hours),
+            (Target::Blackout, silence, rates.blackouts_per_day, 0.0),
+            (Target::AnyMachine, Some(slow), rates.slow_per_day, rates.slow_hours),
+            (Target::AnySlot, Some(Kind::Delay), rates.delays_per_day, rates.delay_s / HOUR_S),
         ];
-        check_count(streams.iter().map(|(_, per_day, _)| per_day * self.days).sum())?;
+        check_count(streams.iter().map(|(.., per_day, _)| per_day * self.days).sum())?;
         let mut seeds = StdRng::seed_from_u64(self.seed);
         let mut faults = Vec::new();
-        for (target, per_day, repair_hours) in streams {
+        for (target, kind, per_day, mean_hours) in streams {
             let mut rng = StdRng::seed_from_u64(seeds.random());
             let times = poisson_times(rng.random(), DAY_S / per_day.abs());
             faults.extend(times.take_while(|&at_s| at_s < self.days * DAY_S).map(|at_s| Fault {
                 at_s,
-                // A domain loses its power or its switch, so its sockets stay open.
-                kind: if matches!(target, Target::AnySlot | Target::AnyMachine) {
-                    rates.draw_kind(&mut rng)
-                } else {
-                    Kind::Silence
-                },
+                kind: kind.unwrap_or_else(|| rates.draw_kind(&mut rng)),
                 targets: vec![target],
-                for_s: exponential(&mut rng, repair_hours * HOUR_S),
+                for_s: exponential(&mut rng, mean_hours * HOUR_S),
                 awaits_save: false,
             }));
         }

@@ -12,6 +12,10 @@ pub enum Loss {
     Overhead,
     /// Every step waits for a block that is outside its domain.
     BorrowedLink,
+    /// Steps wait for a machine that stays slow. A rival's swaps of such machines count too.
+    SlowMachines,
+    /// All groups wait for a host that is late once, or for its group to leave and return.
+    Delays,
     /// All groups wait for a host or a leader.
     Stalls,
     /// A group is resyncing.
@@ -36,6 +40,8 @@ impl Loss {
         match self {
             Self::Overhead => "the overhead of every step",
             Self::BorrowedLink => "a borrowed block's slower link",
+            Self::SlowMachines => "a slow machine sets the pace",
+            Self::Delays => "a host is late once",
             Self::Stalls => "all groups wait for a host or a leader",
             Self::Rejoining => "a group resyncs and rejoins",
             Self::NoSpare => "a group has no spare to use",
@@ -96,7 +102,9 @@ impl Meter {
 
     /// Records that a fraction of what has been kept so far is lost as well.
     pub fn lose_throughout(&mut self, loss: Loss, fraction: f64) {
-        self.losses.insert(loss, self.kept() * fraction);
+        if fraction > 0.0 {
+            self.losses.insert(loss, self.kept() * fraction);
+        }
         self.goodput.means.iter_mut().for_each(|mean| *mean *= 1.0 - fraction);
     }
 

@@ -9,7 +9,7 @@ use crate::faults::check_count;
 use crate::losses::Meter;
 use crate::saves::Saves;
 use crate::{
-    Fault, Footprint, Input, Loss, Plan, Policy, Restores, StepParts, inputs, rollback, run,
+    Fault, Footprint, Input, Loss, Plan, Policy, Restores, Rival, StepParts, inputs, rollback, run,
 };
 
 /// The projected goodput of a plan.
@@ -21,6 +21,10 @@ pub struct Projection {
     pub share_of_plain: f64,
     /// The same, with every uncertain input at its worst and then at its best.
     pub share_of_plain_range: [f64; 2],
+    /// The best published rival's share, with swaps of twice its `restart_s` and then of that time.
+    pub rival_share_range: [f64; 2],
+    /// What the plan's owner should know before relying on it.
+    pub warnings: Vec<String>,
     /// What Spareline adds to a step without faults.
     pub step_overhead_s: f64,
     /// The parts of that.
@@ -29,7 +33,7 @@ pub struct Projection {
     pub footprint: Footprint,
     /// The plan's own policy.
     pub policy: Policy,
-    /// The number of faults in the run.
+    /// The number of faults in the run, without slow machines and short delays.
     pub faults: usize,
     /// How long a host takes to receive its slice.
     pub resync_s: f64,
@@ -54,6 +58,10 @@ pub struct Outcome {
     pub rollback: Breakdown,
     /// The same with asynchronous saves and a quick restart.
     pub quick_restart: Breakdown,
+    /// The same with saves to memory, and a spare that is swapped in.
+    pub swap: Breakdown,
+    /// The same if a swap takes twice as long.
+    pub slower_swap: Breakdown,
     /// The number of groups that train when the run ends.
     pub groups_at_end: usize,
     /// The fewest idle spares at any time.
@@ -93,7 +101,8 @@ impl Projection {
                 .map(|(plan, policy)| scope.spawn(move || outcome(plan, policy, faults)))
                 .map(|run| run.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
         });
-        let kept = outcomes[usize::from(policy == Policy::Repack)].spareline.goodput;
+        let own = &outcomes[usize::from(policy == Policy::Repack)];
+        let kept = own.spareline.goodput;
         Ok(Self {
             projection: true,
             share_of_plain: kept,
@@ -102,11 +111,13 @@ impl Projection {
                 worst.spareline.goodput.min(kept),
                 best.spareline.goodput.max(kept),
             ],
+            rival_share_range: [own.slower_swap.goodput, own.swap.goodput],
+            warnings: warnings(&plan),
             step_overhead_s: plan.step_parts().total_s(),
             step_parts: plan.step_parts(),
             footprint: plan.footprint(),
             policy,
-            faults: faults.len(),
+            faults: faults.iter().filter(|it| it.kind.is_fatal()).count(),
             resync_s: plan.resync_s(),
             restore: Saves::new(&plan).worst_restores(),
             outcomes: outcomes.into(),
@@ -122,13 +133,32 @@ impl Projection {
     }
 }
 
+fn warnings(plan: &Plan) -> Vec<String> {
+    let (writes, rated) = (plan.footprint().drive_writes_per_day, plan.cluster.rated_drive_writes);
+    let wear = (writes > rated).then(|| {
+        format!(
+            "the gradient log and the checkpoints write each drive in full {writes:.1} times a day, \
+             but it is rated for {rated}: add drives, or set stored_sums = \"off\""
+        )
+    });
+    let sites = (plan.network.sites > 1 && plan.network.zones).then(|| {
+        "between two real sites, runs with zones were slower than this model says: see \
+         docs/PLANNING.md"
+            .into()
+    });
+    wear.into_iter().chain(sites).collect()
+}
+
 fn outcome(plan: &Plan, policy: Policy, faults: &[Fault]) -> Outcome {
     let record = run::simulate(plan, policy, faults);
+    let rival = |rival| rollback::meter(plan, rival, &record.troubles).into();
     Outcome {
         policy,
         spareline: record.meter.into(),
-        rollback: rollback::meter(plan, plan.rollback, &record.interruptions).into(),
-        quick_restart: rollback::meter(plan, plan.quick_restart, &record.interruptions).into(),
+        rollback: rival(plan.rollback),
+        quick_restart: rival(plan.quick_restart),
+        swap: rival(plan.swap),
+        slower_swap: rival(Rival { restart_s: 2.0 * plan.swap.restart_s, ..plan.swap }),
         groups_at_end: record.groups_at_end,
         spares_min: record.spares_min,
         spares_over_time: record.spares.into_means(),

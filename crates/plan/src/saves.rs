@@ -3,6 +3,7 @@
 //! Times here are on the training clock, which stops whenever no step commits.
 
 use serde::Serialize;
+use spareline_protocol::StoredSumsMode;
 
 use crate::{Cluster, Plan, units::DAY_S};
 
@@ -37,6 +38,8 @@ pub(crate) struct Saves {
     transfer_s: f64,
     start_s: f64,
     load_s: f64,
+    /// What a step takes to load from the gradient log, as a fraction of its usual time.
+    logged_step: Option<f64>,
 }
 
 impl Saves {
@@ -51,11 +54,15 @@ impl Saves {
             0 => plan.days * DAY_S,
             steps => steps as f64 * plan.period_s(),
         };
+        let logged_step_s =
+            plan.slice_over_tcp_s() * plan.cluster.gradient_fraction + plan.step_parts().total_s();
         Self {
+            logged_step: (plan.cluster.stored_sums != StoredSumsMode::Off)
+                .then(|| logged_step_s / plan.period_s()),
             gap_s: gap_s.max(2.0 * chunk_s),
             write_s: 2.0 * chunk_s,
             transfer_s: plan.cluster.state_gb / plan.cluster.store_gb_s,
-            start_s: plan.cluster.start_s + plan.warmup_s(),
+            start_s: plan.cluster.start_s + plan.set_up_s(),
             load_s: chunk_s + plan.slice_over_tcp_s(),
         }
     }
@@ -79,8 +86,9 @@ impl Saves {
         if turns < 0.0 { 0.0 } else { (1.0 + turns * (turn_s / self.gap_s)).floor() * self.gap_s }
     }
 
-    pub fn restore_from_disks(&self, replay_s: f64) -> Restore {
-        self.restore(self.load_s, replay_s)
+    /// Without a gradient log, each step since the checkpoint takes so many `rounds` of passes.
+    pub fn restore_from_disks(&self, age_s: f64, rounds: f64) -> Restore {
+        self.restore(self.load_s, age_s * self.logged_step.unwrap_or(rounds))
     }
 
     /// A lane's hosts begin to load only once all of its shards have been downloaded.
@@ -93,7 +101,7 @@ impl Saves {
         // Behind a slow store, a checkpoint stays the newest for as long as the next upload takes.
         let uploads = if self.transfer_s > self.gap_s { 2.0 } else { 1.0 };
         Restores {
-            from_disks: self.restore_from_disks(disks_age_s),
+            from_disks: self.restore_from_disks(disks_age_s, 1.0),
             from_store: self.restore_from_store(disks_age_s + uploads * self.transfer_s),
         }
     }
@@ -110,8 +118,14 @@ mod tests {
 
     #[test]
     fn a_slow_store_skips_checkpoints_and_is_never_older_than_the_worst_case() {
-        let saves =
-            Saves { gap_s: 50.0, write_s: 3.0, transfer_s: 120.0, start_s: 0.0, load_s: 0.0 };
+        let saves = Saves {
+            gap_s: 50.0,
+            write_s: 3.0,
+            transfer_s: 120.0,
+            start_s: 0.0,
+            load_s: 0.0,
+            logged_step: None,
+        };
         assert_eq!([52.0, 53.0, 172.0].map(|at_s| saves.on_disks_s(at_s)), [0.0, 50.0, 150.0]);
         assert_eq!([172.0, 173.0, 293.0].map(|at_s| saves.in_store_s(at_s)), [0.0, 50.0, 150.0]);
         let worst_s = saves.worst_restores().from_store.replay_s;

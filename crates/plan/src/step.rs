@@ -3,7 +3,7 @@
 use serde::Serialize;
 use spareline_protocol::StoredSumsMode;
 
-use crate::{Plan, units::DAY_S};
+use crate::{Plan, ProcessGroups, units::DAY_S};
 
 /// The share of a pass that is its backward pass.
 const BACKWARD_FRACTION: f64 = 2.0 / 3.0;
@@ -13,6 +13,10 @@ const SUM_COPIES: f64 = 3.0;
 const COPIES_BEFORE_COMMIT: f64 = 1.0;
 /// The check for edits reads the gradient after the last backward pass, and again in `run.step`.
 const CHECKSUMS: f64 = 2.0;
+/// The default `sample_share`.
+const CHECKS_FRACTION: f64 = 0.002;
+/// The gradients that a host keeps in pinned CPU memory.
+const PINNED_GRADIENTS: f64 = 3.0;
 const SHARD_COPIES: f64 = 2.0;
 /// What a host keeps free for the communicators that a fault needs.
 const HEADROOM_GB: f64 = 1.6;
@@ -21,6 +25,7 @@ const HEADROOM_GB: f64 = 1.6;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[expect(missing_docs)]
 pub struct StepParts {
+    pub passes_s: f64,
     pub exchange_s: f64,
     pub host_s: f64,
     pub device_s: f64,
@@ -36,6 +41,8 @@ pub struct Footprint {
     pub state_gb: f64,
     /// What Spareline adds to each accelerator's memory: the staged sum, and headroom.
     pub extra_device_gb: f64,
+    /// What Spareline pins of each machine's CPU memory.
+    pub pinned_gb: f64,
     /// What one host sends to other groups in a step.
     pub sent_gb: f64,
     /// The stored sums and checkpoints that one machine writes in a day.
@@ -47,8 +54,9 @@ pub struct Footprint {
 impl StepParts {
     /// The sum of the parts.
     pub fn total_s(&self) -> f64 {
-        let Self { exchange_s, host_s, device_s, stored_sum_s, commit_s, checks_s } = self;
-        exchange_s + host_s + device_s + stored_sum_s + commit_s + checks_s
+        let Self { passes_s, exchange_s, host_s, device_s, stored_sum_s, commit_s, checks_s } =
+            self;
+        passes_s + exchange_s + host_s + device_s + stored_sum_s + commit_s + checks_s
     }
 }
 
@@ -56,29 +64,61 @@ impl Plan {
     /// What Spareline adds to a step without faults.
     pub fn step_parts(&self) -> StepParts {
         let Self { cluster, overhead, .. } = self;
-        // A gradient is final only in the last micro-batch, so no earlier one can hide its way.
-        let hidden_s = BACKWARD_FRACTION * cluster.step_s / f64::from(cluster.microbatches);
-        let exposed = |seconds: f64| (seconds - hidden_s).max(0.0);
-        let plain_s = self.all_reduce_s();
-        let slower_s =
-            exposed(plain_s * (1.0 + overhead.slower_exchange_fraction)) - exposed(plain_s);
         let moved_gb = (overhead.device_gradients + CHECKSUMS) * cluster.gradient_gb();
-        let write_s = self.sums_per_machine_gb() / cluster.disk_gb_s;
-        let stored_sum_s = match cluster.stored_sums {
-            StoredSumsMode::Sync => exposed(write_s),
-            StoredSumsMode::Auto => {
-                exposed(write_s * COPIES_BEFORE_COMMIT / SUM_COPIES).max(write_s - cluster.step_s)
-            }
-            StoredSumsMode::Trailing | StoredSumsMode::Off => (write_s - cluster.step_s).max(0.0),
-        };
+        // The slowest of n exponentially distributed times is about ln n - 0.42 deviations above
+        // their mean. Such a tail fits the hosts of journal/the-second-table.md.
+        let hosts = f64::from(cluster.groups) * f64::from(cluster.hosts_per_group);
+        let slowest_s = overhead.host_spread_s * (hosts.ln() - 0.42).max(0.0);
         StepParts {
-            exchange_s: overhead.exchange_s.unwrap_or(overhead.report_s + slower_s),
-            host_s: overhead.host_s,
+            passes_s: overhead.passes_s.unwrap_or_else(|| self.longer_passes_s()),
+            exchange_s: overhead.exchange_s.unwrap_or_else(|| self.longer_exchange_s()),
+            host_s: overhead.host_s + slowest_s,
             device_s: overhead.device_s.unwrap_or(moved_gb / cluster.memory_gb_s),
-            stored_sum_s: overhead.stored_sum_s.unwrap_or(stored_sum_s),
+            stored_sum_s: overhead.stored_sum_s.unwrap_or_else(|| self.wait_for_disks_s()),
             commit_s: overhead.commit_s,
-            checks_s: overhead.checks_s,
+            checks_s: overhead.checks_s.unwrap_or(CHECKS_FRACTION * cluster.step_s),
         }
+    }
+
+    /// A gradient is final only in the last micro-batch, so no earlier one can hide its way.
+    fn last_backward_s(&self) -> f64 {
+        BACKWARD_FRACTION * self.cluster.step_s / f64::from(self.cluster.microbatches)
+    }
+
+    fn longer_passes_s(&self) -> f64 {
+        let Self { cluster, overhead, .. } = self;
+        let (collective_s, refused) = match cluster.process_groups {
+            ProcessGroups::Proxy => (overhead.proxy_collective_s, cluster.fast_kernels_fraction),
+            ProcessGroups::Native => (overhead.native_collective_s, 0.0),
+        };
+        let python_s = overhead.hooks_s + cluster.collectives_per_step * collective_s;
+        cluster.host_bound_fraction * python_s + refused * cluster.step_s
+    }
+
+    fn longer_exchange_s(&self) -> f64 {
+        let exposed = |all_s: f64| (all_s - self.last_backward_s()).max(all_s / self.buckets());
+        let plain_s = exposed(self.all_reduce_s()) + self.round_trip_s();
+        // The report, and the vote with its answer, each go to the farthest site and back.
+        let messages_s = self.overhead.report_s + 2.0 * self.round_trip_s();
+        (exposed(self.ordered_exchange_s()) - plain_s).max(0.0) + messages_s
+    }
+
+    fn wait_for_disks_s(&self) -> f64 {
+        let Self { cluster, faults, .. } = self;
+        let write_s = self.sums_per_machine_gb() / cluster.disk_gb_s;
+        let backlog_s = (write_s - cluster.step_s).max(0.0);
+        let machines =
+            (cluster.hosts() - cluster.spares()) as f64 / f64::from(cluster.hosts_per_machine);
+        // By default a stall shows only if it strikes both machines that write a stripe.
+        let (copies, stalling_at_once) = match cluster.stored_sums {
+            StoredSumsMode::Sync => (SUM_COPIES, 1.0),
+            StoredSumsMode::Auto => (COPIES_BEFORE_COMMIT, 2.0),
+            StoredSumsMode::Trailing | StoredSumsMode::Off => return backlog_s,
+        };
+        let unstalled = 1.0 - faults.disk_stall_fraction.powf(stalling_at_once);
+        let stall_s = faults.disk_stall_s * (1.0 - unstalled.powf(machines / stalling_at_once));
+        let hidden_s = self.last_backward_s().max(self.ordered_exchange_s());
+        (write_s * copies / SUM_COPIES - hidden_s).max(backlog_s) + self.overhead.sync_s + stall_s
     }
 
     pub(crate) fn footprint(&self) -> Footprint {
@@ -91,15 +131,13 @@ impl Plan {
         Footprint {
             state_gb: cluster.slice_gb(),
             extra_device_gb: cluster.gradient_gb() + HEADROOM_GB,
+            pinned_gb: PINNED_GRADIENTS
+                * cluster.gradient_gb()
+                * f64::from(cluster.hosts_per_machine),
             sent_gb: self.sent_gb(),
             written_tb_per_day: written_tb,
             drive_writes_per_day: written_tb * 1e3 / cluster.disk_gb,
         }
-    }
-
-    /// How long plain PyTorch's gradient is on the links.
-    pub(crate) fn all_reduce_s(&self) -> f64 {
-        self.sent_gb() * 8.0 / self.cluster.link_gbit
     }
 
     fn sent_gb(&self) -> f64 {
@@ -111,10 +149,7 @@ impl Plan {
         let cluster = &self.cluster;
         match cluster.stored_sums {
             StoredSumsMode::Off => 0.0,
-            _ => {
-                SUM_COPIES * self.state_per_machine_gb() * cluster.gradient_gb()
-                    / cluster.slice_gb()
-            }
+            _ => SUM_COPIES * self.state_per_machine_gb() * cluster.gradient_fraction,
         }
     }
 

@@ -2,10 +2,12 @@
 
 use spareline_protocol::{GlobalBatch, Timeouts};
 
-use crate::{Costs, Kind, Plan};
+use crate::{Costs, Kind, Plan, ProcessGroups};
 
 /// A host that lengthens the step by less than this fraction is never evicted as a straggler.
 const TOLERATED_STEPS: f64 = 0.25;
+/// One group's failure may delay a step by this long.
+const STALL_MAX_S: f64 = 30.0;
 
 impl Plan {
     /// The time from one commit to the next.
@@ -14,13 +16,31 @@ impl Plan {
     }
 
     fn exchange_s(&self) -> f64 {
-        self.all_reduce_s() + self.step_parts().total_s()
+        let parts = self.step_parts();
+        self.all_reduce_s() + parts.total_s() - parts.passes_s
+    }
+
+    /// What the groups that remain after an eviction spend on connecting, on average.
+    fn reconnect_s(&self) -> f64 {
+        self.costs.reconnect_fraction * self.costs.reconnect_s
+    }
+
+    /// What the whole run loses if one group leaves, and is back so much later.
+    fn change_s(&self, out_s: f64) -> f64 {
+        let missed_s = (out_s + self.resync_s() + self.rejoin_s()) / f64::from(self.cluster.groups);
+        self.reconnect_s() + self.return_s() + missed_s
     }
 
     /// How late a host may be before its group is fenced, which loses about two of its steps.
-    fn allowance_s(&self) -> f64 {
+    pub(crate) fn allowance_s(&self) -> f64 {
         let steps = self.costs.hang_steps.max(2.0 / f64::from(self.cluster.groups));
-        self.costs.hang_s.max(steps * self.period_s())
+        let limit_s = self.costs.hang_s.max(steps * self.period_s());
+        if self.costs.weighs_evictions {
+            limit_s
+                .max(self.change_s(0.0).min(STALL_MAX_S - self.reconnect_s() - self.exchange_s()))
+        } else {
+            limit_s
+        }
     }
 
     pub(crate) fn slow_by_s(&self, factor: f64) -> f64 {
@@ -33,6 +53,17 @@ impl Plan {
         self.slow_by_s(factor) <= (worth * self.period_s()).min(self.allowance_s())
     }
 
+    /// For how long a slow host that is not worth evicting keeps its slot.
+    pub(crate) fn borne_s(&self, factor: f64) -> f64 {
+        let by_s = self.slow_by_s(factor);
+        if self.costs.swaps_slow_hosts && by_s > 0.0 {
+            let steps = (self.change_s(self.warmup_s()) / by_s).max(self.costs.slow_steps);
+            steps * (self.period_s() + by_s)
+        } else {
+            f64::INFINITY
+        }
+    }
+
     /// The time from a fault until the leader has fenced the host, if `left_s` of the step
     /// remained.
     fn detection_s(&self, kind: Kind, left_s: f64) -> f64 {
@@ -41,7 +72,7 @@ impl Plan {
         match kind {
             Kind::Crash => 0.0,
             Kind::Silence => left_s.max(silence_s).min(grace_s),
-            Kind::Hang => until_exchange_s + self.allowance_s(),
+            Kind::Hang | Kind::Delay => until_exchange_s + self.allowance_s(),
             // After the first report, the leader waits a third as long for the other side's.
             Kind::BrokenLink => until_exchange_s + link_timeout_s * 4.0 / 3.0,
             Kind::Slow { factor } => match self.slow_by_s(factor) {
@@ -61,17 +92,17 @@ impl Plan {
         self.detection_s(kind, left_s).max(grace_s)
     }
 
-    /// The time that every other group loses. They connect anew at the fence and then restart the
-    /// exchange, which costs nothing if enough of the pass is left.
+    /// The time that every other group loses. NCCL connects a communicator when it is first used,
+    /// so the rest of the pass hides none of that.
     pub(crate) fn stall_s(&self, kind: Kind, left_s: f64) -> f64 {
-        let redone_s = self.costs.reconnect_s + self.exchange_s();
         let detection_s = self.detection_s(kind, left_s);
+        let redone_s = (detection_s + self.exchange_s()).max(left_s) + self.reconnect_s();
         // A stand-in begins the lost group's pass once it has finished its own.
         let stand_in_s = match self.cluster.global_batch {
             GlobalBatch::Elastic => 0.0,
             _ => (detection_s + self.exchange_s()).max(left_s) + self.further_pass_s(),
         };
-        ((detection_s + redone_s).max(stand_in_s) - left_s).max(0.0)
+        redone_s.max(stand_in_s) - left_s
     }
 
     /// No exchange overlaps a stand-in's passes.
@@ -93,9 +124,18 @@ impl Plan {
         }
     }
 
-    /// The time from when a host is given a slot until its group can compute.
+    /// The time from when a group's processes are up and have their slots until it can compute.
+    pub(crate) fn set_up_s(&self) -> f64 {
+        let passes_s = self.costs.warmup_passes * self.cluster.step_s;
+        self.cluster.spare_warmup_s + self.costs.rendezvous_s + passes_s
+    }
+
+    /// The time from when a spare is given a slot until its group can compute.
     pub(crate) fn warmup_s(&self) -> f64 {
-        self.cluster.spare_warmup_s + self.costs.rendezvous_s
+        match self.cluster.process_groups {
+            ProcessGroups::Proxy => self.set_up_s(),
+            ProcessGroups::Native => self.cluster.start_s + self.set_up_s(),
+        }
     }
 
     /// How long a host takes to receive its slice over its part of the machine's Ethernet.
@@ -107,11 +147,11 @@ impl Plan {
 
     /// How long all groups wait for a transfer to a returning one, if that gets the state so.
     ///
-    /// The sum adds a third to the slice. Before the copy the new communicator connects each pair,
+    /// The sum travels with the slice. Before the copy the new communicator connects each pair,
     /// which is taken to be half of a reconnect.
     pub(crate) fn transfer_s(&self) -> Option<f64> {
         let link_gb_s = self.costs.transfer_fraction * self.cluster.link_gbit / 8.0;
-        let copy_s = self.cluster.slice_gb() * 4.0 / 3.0 / link_gb_s;
+        let copy_s = (self.cluster.slice_gb() + self.cluster.gradient_gb()) / link_gb_s;
         let limit_s = Timeouts::default().transfer.as_secs_f64().max(self.period_s());
         (copy_s <= limit_s).then_some(copy_s + self.costs.reconnect_s / 2.0)
     }

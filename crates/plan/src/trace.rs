@@ -98,7 +98,9 @@ impl Trace {
     /// fail repeatedly. To reach `hosts_per_day`, a machine may be in several copies, or in none.
     pub fn draw_faults(&self, plan: &Plan) -> Result<Vec<Fault>, Refusal> {
         let mut faults = plan.draw_faults()?;
-        faults.retain(|fault| !matches!(fault.targets[..], [Target::AnySlot | Target::AnyMachine]));
+        let is_of_hosts =
+            |it: &Fault| matches!(it.targets[..], [Target::AnySlot | Target::AnyMachine]);
+        faults.retain(|fault| !(is_of_hosts(fault) && fault.kind.is_fatal()));
         let roles = (plan.faults.hosts_per_day / self.faults_per_day(1)).round();
         check_count(roles * (plan.days / self.days).ceil() / 16.0)?;
 

@@ -1,7 +1,7 @@
 //! Converts a scenario to a plan, so that the planner's projection can be compared with the drill.
 
 use spareline_node::Moment;
-use spareline_plan::{Cluster, Costs, Fault, Kind, Overhead, Plan, Rates, Target as Aim};
+use spareline_plan::{Cluster, Costs, Fault, Kind, Network, Overhead, Plan, Rates, Target as Aim};
 use spareline_protocol::DomainId;
 
 use crate::scenario::{Action, Disk, Scenario, Target};
@@ -9,6 +9,8 @@ use crate::schedule::{ScheduledFault, scheduled_faults};
 
 /// The link of a scenario without a cap: so fast that the host is the limit.
 const LOOPBACK_GBIT: f64 = 100.0;
+/// A drill's folders, and its store unless that has a cap.
+const DISK_GB_S: f64 = 2.0;
 /// A simulated host starts at once. This is how long the leader takes to decide on a restore.
 const START_S: f64 = 1.2;
 /// Slots, and the seconds that a step took beyond the ideal one. Measured with every host on one
@@ -37,13 +39,16 @@ impl Scenario {
             borrow_spares: spec.borrow_spares,
             borrowed_link_s: 0.0,
             state_gb: self.model.parameters as f64 * 12e-9,
+            gradient_fraction: 1.0 / 3.0,
             step_s,
+            stored_sums: spec.stored_sums,
             checkpoint_every_steps: spec.checkpoint_every_steps,
             start_s: START_S,
             spare_warmup_s: self.cluster.spare_warmup_s,
             link_gbit,
             ethernet_gbit: link_gbit,
-            store_gb_s: capped(spec.store_mbit, 8e3).unwrap_or(base.cluster.disk_gb_s),
+            disk_gb_s: DISK_GB_S,
+            store_gb_s: capped(spec.store_mbit, 8e3).unwrap_or(DISK_GB_S),
             ..base.cluster
         };
         // Simulated hosts keep their connections open, resync in chunks, and are not checked.
@@ -52,6 +57,7 @@ impl Scenario {
             rendezvous_s: 0.0,
             transfer_fraction: 0.0,
             check_steps: 0.0,
+            warmup_passes: 0.0,
             ..base.costs
         };
         costs.bulk_gb_s = costs.bulk_gb_s.min(capped(spec.resync_mbit, 8e3).unwrap_or(f64::MAX));
@@ -63,6 +69,7 @@ impl Scenario {
             seed: self.seed,
             days,
             cluster,
+            network: Network { groups_per_pod: 0, ..base.network },
             overhead,
             costs,
             faults: Rates::NONE,

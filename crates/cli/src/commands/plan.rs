@@ -5,6 +5,7 @@ use std::{
 };
 
 use anyhow::Context;
+use clap::builder::PossibleValue;
 use spareline_drill::Scenario;
 use spareline_plan::{Fault, Overhead, Plan, Projection, Trace};
 use spareline_protocol::Refusal;
@@ -16,17 +17,30 @@ use crate::exit::Exit;
 #[command(after_help = "\
 Examples:
   spareline plan                          The reference cluster: 27,648 accelerators for six weeks
-  spareline plan --scale 10 --html plan.html
+  spareline plan --preset experts --html plan.html
+  spareline plan --set cluster.disk_gb_s=2 --set network.zones=false
   spareline plan --print-plan > ours.toml && $EDITOR ours.toml && spareline plan ours.toml
   spareline plan --trace faults.json --trace-servers 400 --faults-per-day 40
   spareline plan --scenario scenarios/repack.toml")]
 pub struct Args {
-    /// A cluster, its faults and their costs. Omitted keys default to the reference cluster
+    /// A cluster, its faults and their costs. Omitted keys have the values of the file's preset
     #[arg(value_name = "PLAN.toml")]
     file: Option<PathBuf>,
+    /// Project one of these runs, in place of a file
+    #[arg(long, conflicts_with = "file", default_value = "kestrel", value_parser = [
+        PossibleValue::new("kestrel").help("48 groups of 512, steps of 5 s, 6 TB, 40 faults a day"),
+        PossibleValue::new("short-steps").help("64 groups of 2,048, steps of 2 s, 42 TB, 200 faults a day"),
+        PossibleValue::new("many-groups").help("480 groups of 512, 400 faults a day"),
+        PossibleValue::new("experts").help("A mixture of experts with a trillion parameters, on 8,192 GPUs"),
+    ])]
+    preset: String,
+    /// Change one key of the plan, such as cluster.step_s=2
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
     /// Project a drill's scenario, to compare with what the drill measures
     #[arg(long, value_name = "FILE", conflicts_with_all = [
-        "file", "scale", "days", "faults_per_day", "repair_hours", "spares_per_domain", "trace",
+        "file", "preset", "set", "scale", "days", "faults_per_day", "repair_hours",
+        "spares_per_domain", "trace",
     ])]
     scenario: Option<PathBuf>,
     /// Multiply the groups, and the faults with them
@@ -100,8 +114,10 @@ impl Args {
         let mut plan = match &self.file {
             Some(path) => Plan::parse(&read(path)?)
                 .with_context(|| format!("{} is not a valid plan", path.display()))?,
-            None => Plan::default(),
+            None => Plan::parse(&format!("preset = {:?}", self.preset))?,
         };
+        self.set.iter().try_for_each(|assignment| plan.set(assignment))?;
+        plan.validate()?;
         let trace = self.trace.as_deref().map(|path| {
             Trace::parse(read(path)?.as_bytes(), self.trace_servers as usize)
                 .with_context(|| format!("{} is not a valid trace", path.display()))

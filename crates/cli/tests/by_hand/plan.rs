@@ -22,6 +22,17 @@ fn a_printed_plan_gives_the_same_projection_as_no_plan() {
 }
 
 #[test]
+fn a_preset_is_printed_with_the_keys_that_were_set() {
+    let dir = tempfile::tempdir().unwrap();
+    for (preset, groups) in [("short-steps", 64), ("many-groups", 480), ("experts", 16)] {
+        let command = format!("plan --preset {preset} --set cluster.stored_sums=off --print-plan");
+        let text = output(dir.path(), &command, 0);
+        assert!(text.contains(&format!("\ngroups = {groups}\n")), "{text}");
+        assert!(text.contains("stored_sums = \"off\""), "{text}");
+    }
+}
+
+#[test]
 fn bad_input_exits_2_and_nothing_is_overwritten() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("notes"), "mine").unwrap();

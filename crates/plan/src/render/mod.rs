@@ -6,7 +6,7 @@ mod terminal;
 use std::collections::BTreeSet;
 
 use crate::{
-    Breakdown, Footprint, Input, Loss, Outcome, Projection, Source, StepParts,
+    Breakdown, Footprint, Input, Loss, Outcome, Plan, ProcessGroups, Projection, Source, StepParts,
     units::{DAY_S, HOUR_S},
 };
 
@@ -34,7 +34,27 @@ impl Projection {
         )
     }
 
-    fn headlines(&self) -> [(&'static str, String); 9] {
+    /// The inputs that are choices and counts, and so have no row among the figures.
+    fn settings(&self) -> String {
+        let Plan { cluster, network, .. } = &self.plan;
+        let pods = match network.groups_per_pod {
+            0 => "no pods".into(),
+            groups => format!("pods of {groups} groups"),
+        };
+        let sites =
+            if network.sites > 1 { format!(" in {} sites", network.sites) } else { "".into() };
+        let zones = if network.zones { "with" } else { "without" };
+        let process_groups = match cluster.process_groups {
+            ProcessGroups::Proxy => "proxied",
+            ProcessGroups::Native => "native",
+        };
+        let microbatches = cluster.microbatches;
+        format!(
+            "{pods}{sites}, {zones} zones; {process_groups} process groups; {microbatches} micro-batches"
+        )
+    }
+
+    fn headlines(&self) -> [(&'static str, String); 11] {
         let restore = |restore: crate::Restore| {
             let [total, start, load, replay] =
                 [restore.total_s, restore.start_s, restore.load_s, restore.replay_s].map(time);
@@ -44,15 +64,17 @@ impl Projection {
             (percent(self.share_of_plain), self.share_of_plain_range.map(percent));
         let policy = self.policy.describe();
         let (overhead, step) = (time(self.step_overhead_s), time(self.plan.cluster.step_s));
-        let StepParts { exchange_s, host_s, device_s, stored_sum_s, commit_s, checks_s } =
+        let StepParts { passes_s, exchange_s, host_s, device_s, stored_sum_s, commit_s, checks_s } =
             self.step_parts;
-        let [exchange, host, device, sum, commit, checks] =
-            [exchange_s, host_s, device_s, stored_sum_s, commit_s, checks_s].map(time);
+        let [passes, exchange, host, device, sum, commit, checks] =
+            [passes_s, exchange_s, host_s, device_s, stored_sum_s, commit_s, checks_s].map(time);
         let parts = format!(
-            "exchange {exchange}, host {host}, device {device}, stored sum {sum}, \
-             commit {commit}, checks {checks}"
+            "passes {passes}, exchange {exchange}, slowest host {host}, device {device}, \
+             stored sum {sum}, commit {commit}, checks {checks}"
         );
-        let Footprint { state_gb, extra_device_gb, sent_gb, .. } = self.footprint;
+        let Footprint { state_gb, extra_device_gb, pinned_gb, sent_gb, .. } = self.footprint;
+        let [slower, quicker] = self.rival_share_range.map(percent);
+        let [swap, slower_swap] = [1.0, 2.0].map(|times| time(times * self.plan.swap.restart_s));
         let Footprint { written_tb_per_day: tb, drive_writes_per_day: writes, .. } = self.footprint;
         [
             (
@@ -61,11 +83,21 @@ impl Projection {
                     "{kept} ({worst} to {best}) of plain PyTorch without faults, with {policy}"
                 ),
             ),
+            (
+                "Best rival",
+                format!(
+                    "{quicker} if it swaps in a spare in {swap}, and {slower} in {slower_swap}"
+                ),
+            ),
+            ("Settings", self.settings()),
             ("Overhead", format!("{overhead} on a step of {step}")),
             ("Its parts", parts),
             (
-                "A host holds",
-                format!("{state_gb:.1} GB of state, and {extra_device_gb:.1} GB more"),
+                "Memory",
+                format!(
+                    "a GPU holds {state_gb:.1} GB of state and {extra_device_gb:.1} GB more than in \
+                     plain PyTorch; a machine pins {pinned_gb:.0} GB"
+                ),
             ),
             ("A host sends", format!("{sent_gb:.1} GB to other groups in a step")),
             ("Disk writes", format!("{tb:.1} TB a day on each machine: {writes:.1} drive writes")),
@@ -75,9 +107,10 @@ impl Projection {
         ]
     }
 
-    fn tables(&self) -> [Table; 3] {
+    fn tables(&self) -> [Table; 4] {
         [
             self.table("With Spareline", |outcome| &outcome.spareline),
+            self.table("With saves to memory, and a swap", |outcome| &outcome.swap),
             self.table("With saves that block, and a restart", |outcome| &outcome.rollback),
             self.table("With asynchronous saves, a quick restart", |outcome| {
                 &outcome.quick_restart

@@ -19,20 +19,20 @@ impl Projection {
         let name = escape(&self.plan.name);
         let facts =
             self.headlines().map(|(label, text)| format!("<tr><td>{label}<td>{text}")).concat();
+        let warnings: String =
+            self.warnings.iter().map(|it| format!("<p><strong>Warning:</strong> {it}")).collect();
         let tables = self.tables().map(|table| self.html_table(&table)).concat();
         let inputs: String =
             self.input_rows().map(|row| format!("<tr><td>{}", row.join("<td>"))).collect();
         let plots = [
             self.figure("Goodput, in percent", 100.0, |o| &o.spareline.goodput_over_time),
-            self.figure("The same with a quick restart", 100.0, |o| {
-                &o.quick_restart.goodput_over_time
-            }),
+            self.figure("The same for the best rival", 100.0, |o| &o.swap.goodput_over_time),
             self.figure("Idle spares", 1.0, |o| &o.spares_over_time),
         ];
         format!(
             "<!doctype html><html lang=en><meta charset=utf-8><title>Projection for {name}</title>\
              <style>{STYLE}</style><h1>Projection for {name}</h1><p>{}.<p><em>{CAVEAT}</em>\
-             <table class=facts>{facts}</table>{tables}{}<h2>Inputs</h2>\
+             <table class=facts>{facts}</table>{warnings}{tables}{}<h2>Inputs</h2>\
              <table class=facts>{inputs}</table><h2>The plan</h2><pre>{}</pre></html>\n",
             self.setting(),
             plots.concat(),

@@ -12,6 +12,7 @@ impl fmt::Display for Projection {
         for (label, text) in self.headlines() {
             writeln!(f, "{label:<16}{text}")?;
         }
+        self.warnings.iter().try_for_each(|warning| writeln!(f, "\nwarning: {warning}"))?;
         for table in self.tables() {
             write!(f, "\n{:<42}", table.title)?;
             self.outcomes.iter().try_for_each(|o| write!(f, "{:>22}", o.policy.describe()))?;
@@ -26,7 +27,7 @@ impl fmt::Display for Projection {
         self.plot(f, "Idle spares over time", 1.0, |o| &o.spares_over_time)?;
         writeln!(f, "\nInputs")?;
         for [key, value, source] in self.input_rows() {
-            writeln!(f, "  {key:<34}{value:<24}{source}")?;
+            writeln!(f, "  {key:<34}{value:<32}{source}")?;
         }
         writeln!(f, "\n{CAVEAT}")
     }

@@ -28,15 +28,48 @@ impl Run<'_> {
         if !coordinators.is_empty() {
             self.fail_coordinators(fault, coordinators);
         }
-        match fault.kind {
-            _ if hosts.is_empty() => {}
-            Kind::Slow { factor } if self.plan.tolerates(factor) => {
-                let until_s = self.now_s + fault.for_s;
-                self.slowdowns.push((until_s, self.plan.slow_by_s(factor)));
-                self.schedule(until_s, Event::Resume);
-            }
-            _ => self.fail_hosts(fault, Vec::from_iter(hosts), left_s),
+        let Some(&first) = hosts.first() else { return };
+        if !fault.kind.is_fatal() {
+            self.record.troubles.slowdowns.push(Fault { at_s: self.now_s, ..fault.clone() });
         }
+        let (hosts, until_s) = (Vec::from_iter(hosts), self.now_s + fault.for_s);
+        match fault.kind {
+            Kind::Delay => self.delay(first, fault.for_s),
+            Kind::Slow { factor } if self.plan.tolerates(factor) => {
+                let ends_s = until_s.min(self.now_s + self.plan.borne_s(factor));
+                self.slowdowns.push((ends_s, self.plan.slow_by_s(factor)));
+                let event =
+                    if ends_s < until_s { Event::Swap(hosts, until_s) } else { Event::Resume };
+                self.schedule(ends_s, event);
+            }
+            kind => {
+                if self.fail_hosts(kind, hosts, left_s, until_s) && kind.is_fatal() {
+                    self.interrupt();
+                }
+            }
+        }
+    }
+
+    /// A host that is later than the leader allows keeps its slot, but its group must rejoin.
+    fn delay(&mut self, host: HostId, by_s: f64) {
+        let training = &mut self.fleet.occupancy.training;
+        let block = &mut self.fleet.blocks[host.index()];
+        let Some(slot) = block.assignment.filter(|it| training.contains(it.group)) else { return };
+        if by_s <= self.plan.allowance_s()
+            || training.len() <= self.plan.cluster.min_groups as usize
+        {
+            return self.stall(Loss::Delays, by_s);
+        }
+        training.remove(slot.group);
+        block.ready_s = self.now_s + by_s + self.plan.resync_s();
+        self.late.insert(slot.group);
+        self.stall(Loss::Delays, self.plan.stall_s(Kind::Delay, self.plan.period_s()));
+        self.review(slot.group);
+    }
+
+    /// A swap is charged as a crash at the beginning of a step.
+    pub(super) fn swap(&mut self, hosts: Vec<HostId>, until_s: f64) {
+        self.fail_hosts(Kind::Crash, hosts, self.plan.period_s(), until_s);
     }
 
     fn fail_coordinators(&mut self, fault: &Fault, failed: Vec<usize>) {
@@ -57,24 +90,27 @@ impl Run<'_> {
         }
     }
 
-    fn fail_hosts(&mut self, fault: &Fault, hosts: Vec<HostId>, left_s: f64) {
+    /// Returns whether a group that was training is lost.
+    fn fail_hosts(&mut self, kind: Kind, hosts: Vec<HostId>, left_s: f64, until_s: f64) -> bool {
         let training = self.fleet.occupancy.training.len();
         for &host in &hosts {
             if let Some(slot) = self.fleet.inject(host) {
                 self.fleet.occupancy.training.remove(slot.group);
                 self.rejoining.remove(&slot.group);
+                self.late.remove(slot.group);
             }
-            if fault.kind == Kind::Crash {
+            if kind == Kind::Crash {
                 self.fleet.blocks[host.index()].holds = None;
             }
         }
-        if self.fleet.occupancy.training.len() < training {
-            self.stall(Loss::Stalls, self.plan.stall_s(fault.kind, left_s));
-            self.interrupt();
+        let loses_a_group = self.fleet.occupancy.training.len() < training;
+        if loses_a_group {
+            self.stall(Loss::Stalls, self.plan.stall_s(kind, left_s));
         }
-        let noticed_s = self.now_s + self.plan.replacement_s(fault.kind, left_s);
+        let noticed_s = self.now_s + self.plan.replacement_s(kind, left_s);
         self.schedule(noticed_s, Event::Notice(hosts.clone()));
-        self.schedule(self.now_s + fault.for_s, Event::RepairHosts(hosts));
+        self.schedule(until_s, Event::RepairHosts(hosts));
+        loses_a_group
     }
 
     pub(super) fn repair_hosts(&mut self, hosts: Vec<HostId>) {

@@ -12,7 +12,7 @@ use spareline_protocol::{GroupId, GroupSet, HostId, RunSpec};
 
 use self::{coordinators::Coordinators, fleet::Fleet};
 use crate::losses::{Meter, Series};
-use crate::rollback::Interruption;
+use crate::rollback::{Interruption, Troubles};
 use crate::saves::Saves;
 use crate::{Fault, Kind, Loss, Plan, Policy, units::DAY_S};
 
@@ -21,7 +21,7 @@ pub(crate) struct Record {
     pub spares: Series,
     pub spares_min: usize,
     pub groups_at_end: usize,
-    pub interruptions: Vec<Interruption>,
+    pub troubles: Troubles,
 }
 
 enum Event<'a> {
@@ -30,6 +30,8 @@ enum Event<'a> {
     /// The same, once a save is under way.
     AwaitSave(&'a Fault, u64),
     Notice(Vec<HostId>),
+    /// Slow hosts make way for spares, and are out of use until that time.
+    Swap(Vec<HostId>, f64),
     RepairHosts(Vec<HostId>),
     RepairCoordinators(Vec<usize>, Kind),
     Rejoin(GroupId),
@@ -58,6 +60,8 @@ struct Run<'a> {
     borrowers: GroupSet,
     /// The groups that are whole but not yet among the participants, and when they will be.
     rejoining: BTreeMap<GroupId, f64>,
+    /// The groups that are out only because a host was late once.
+    late: GroupSet,
     /// Until when all groups stand still, for each reason.
     stalls: BTreeMap<Loss, f64>,
     /// For each slow host that is not evicted: until when it lengthens the step, and by how much.
@@ -83,6 +87,7 @@ pub(crate) fn simulate(plan: &Plan, policy: Policy, faults: &[Fault]) -> Record 
         broken: GroupSet::default(),
         borrowers: GroupSet::default(),
         rejoining: BTreeMap::new(),
+        late: GroupSet::default(),
         stalls: BTreeMap::new(),
         slowdowns: Vec::new(),
         restore_due: false,
@@ -91,7 +96,7 @@ pub(crate) fn simulate(plan: &Plan, policy: Policy, faults: &[Fault]) -> Record 
             spares: Series::new(run_s),
             spares_min: plan.cluster.spares(),
             groups_at_end: 0,
-            interruptions: Vec::new(),
+            troubles: Troubles::default(),
         },
     };
     let mut seeds = StdRng::seed_from_u64(plan.seed.rotate_left(32) ^ 1);
@@ -119,7 +124,10 @@ impl<'a> Run<'a> {
     /// Accounts for the time up to the next event, during which nothing changes.
     fn advance(&mut self, to_s: f64) {
         let (from_s, occupancy) = (self.now_s, &self.fleet.occupancy);
-        let Record { meter, spares, spares_min, .. } = &mut self.record;
+        let Record { meter, spares, spares_min, troubles, .. } = &mut self.record;
+        if self.borrowers.iter().any(|group| !self.broken.contains(group)) {
+            troubles.borrowing_s += to_s - from_s;
+        }
         let (groups, training) = (occupancy.spec.groups as usize, occupancy.training.len());
         let stall = self.stalls.iter().rev().find(|&(_, &until_s)| until_s > from_s);
         if let Some((&loss, _)) = stall {
@@ -141,7 +149,7 @@ impl<'a> Run<'a> {
             let uneven_s = share_s - self.plan.period_s() * out as f64 / training as f64;
             let step_s = self.plan.period_s() + slowdown_s + link_s + share_s;
             for (loss, by_s) in [
-                (Loss::Stalls, slowdown_s),
+                (Loss::SlowMachines, slowdown_s),
                 (Loss::BorrowedLink, link_s),
                 (Loss::UnevenShares, uneven_s),
             ] {
@@ -171,12 +179,15 @@ impl<'a> Run<'a> {
                     hosts.iter().filter_map(|host| self.fleet.blocks[host.index()].assignment);
                 self.place(assigned_slots.map(|slot| slot.group).collect());
             }
+            Event::Swap(hosts, until_s) => self.swap(hosts, until_s),
             Event::RepairHosts(hosts) => self.repair_hosts(hosts),
             Event::RepairCoordinators(repaired, kind) => self.repair_coordinators(&repaired, kind),
             Event::Rejoin(group) if self.rejoining.get(&group) == Some(&self.now_s) => {
                 self.rejoining.remove(&group);
                 self.fleet.occupancy.training.insert(group);
-                self.stall(Loss::Stalls, self.plan.return_s());
+                let loss = if self.late.contains(group) { Loss::Delays } else { Loss::Stalls };
+                self.late.remove(group);
+                self.stall(loss, self.plan.return_s());
             }
             Event::Rejoin(_) | Event::Resume => {}
         }
@@ -194,7 +205,7 @@ impl<'a> Run<'a> {
 
     fn interrupt(&mut self) {
         let interruption = Interruption { at_s: self.now_s, whole_groups: self.whole_groups() };
-        self.record.interruptions.push(interruption);
+        self.record.troubles.interruptions.push(interruption);
     }
 
     /// Lets placement fill what it can, after a change to the `touched` groups or to the pool.
@@ -215,7 +226,7 @@ impl<'a> Run<'a> {
         // A rival starts with the groups that are whole when its restart ends. The slower one's
         // restart is taken for both, which favours the quicker.
         let whole_groups = self.whole_groups();
-        if let Some(last) = self.record.interruptions.last_mut() {
+        if let Some(last) = self.record.troubles.interruptions.last_mut() {
             if self.now_s <= last.at_s + self.plan.rollback.restart_s {
                 last.whole_groups = whole_groups;
             } else if (last.whole_groups + 1..=whole_groups).contains(&self.plan.cluster.min_groups)
@@ -273,12 +284,14 @@ impl<'a> Run<'a> {
         // The batches of absent groups are spread over the others, and a step waits for the
         // busiest.
         let rounds = self.logged_groups.div_ceil(self.whole_groups().max(1) as usize) as f64;
-        let replay_s = |taken_s: f64| (self.trained_s - taken_s) * rounds;
+        let since_s = |taken_s: f64| self.trained_s - taken_s;
         let restore = match self.saves.on_disks_s(self.trained_s) {
             taken_s if taken_s >= self.disks_lost_s => {
-                self.saves.restore_from_disks(replay_s(taken_s))
+                self.saves.restore_from_disks(since_s(taken_s), rounds)
             }
-            _ => self.saves.restore_from_store(replay_s(self.saves.in_store_s(self.trained_s))),
+            _ => self
+                .saves
+                .restore_from_store(since_s(self.saves.in_store_s(self.trained_s)) * rounds),
         };
         self.stall(Loss::Restores, restore.total_s);
     }

@@ -1,5 +1,7 @@
 //! The planner against sums that can be done by hand, and against bad input.
 
+mod at_scale;
+
 use proptest::prelude::*;
 use spareline_plan::{
     Fault, Kind, Loss, Overhead, Plan, Policy, Projection, Source, Target, Trace,
@@ -14,9 +16,11 @@ fn small() -> Plan {
     let text = "
         cluster = { groups = 4, hosts_per_group = 4, hosts_per_domain = 2, min_groups = 2, \
                     spares_per_domain = 1, hosts_per_machine = 1, hosts_per_block = 1, \
-                    state_gb = 1e-9, step_s = 1, spare_warmup_s = 0, borrowed_link_s = 0 }
+                    state_gb = 1e-9, step_s = 1, spare_warmup_s = 0, borrowed_link_s = 0, \
+                    checkpoint_every_steps = 10, stored_sums = 'off' }
         costs = { rejoin_steps = 2, reconnect_s = 0, rendezvous_s = 0, transfer_fraction = 0, \
-                  check_steps = 0 }";
+                  check_steps = 0, warmup_passes = 0, reconnect_fraction = 1, \
+                  weighs_evictions = false, swaps_slow_hosts = false }";
     Plan { days: 1000.0 / DAY_S, overhead: Overhead::of(0.0), ..Plan::parse(text).unwrap() }
 }
 
@@ -115,7 +119,9 @@ fn a_slow_host_is_borne_with_only_while_that_is_cheaper_than_losing_its_group() 
 #[test]
 fn kestrel_agrees_with_queueing_theory_and_with_young() {
     let mut plan = Plan { days: 400.0, overhead: Overhead::of(0.0), ..Plan::default() };
-    plan.faults.domains_per_day = 0.0;
+    let faults = &mut plan.faults;
+    (faults.domains_per_day, faults.slow_per_day, faults.delays_per_day) = (0.0, 0.0, 0.0);
+    plan.cluster.borrowed_link_s = 0.0;
     let projection = project(plan);
 
     // Faults reach a domain as a Poisson stream, and it is broken while two are under repair.
@@ -149,16 +155,35 @@ fn a_step_pays_its_overhead_and_the_link_of_a_borrowed_block() {
 #[test]
 fn the_parts_of_a_step_follow_from_sizes_links_disks_and_microbatches() {
     let parts = |keys: &str| {
-        let overhead = "report_s = 0, slower_exchange_fraction = 0.5, device_gradients = 10";
-        let text = format!("overhead = {{ {overhead} }}\n[cluster]\nstate_gb = 6144\n{keys}");
+        let text = format!(
+            "overhead = {{ report_s = 0, slower_exchange_fraction = 0.5, device_gradients = 10, \
+                           sync_s = 0, bucket_gb = 1e-12 }}
+             network.groups_per_pod = 0
+             faults.disk_stall_fraction = 0
+             [cluster]
+             state_gb = 8192
+             gradient_fraction = 0.25
+             {keys}"
+        );
         Plan::parse(&text).unwrap().step_parts()
     };
+    let on_one_ssd = |keys| parts(&format!("disk_gb_s = 2\n{keys}"));
     // A gradient has 4 GB, and a machine writes 2 GB of sums in a step of 5 s.
     assert_near(parts("memory_gb_s = 2000\nmicrobatches = 4").device_s, 0.024, 1e-9);
-    assert_near(parts("stored_sums = 'sync'\nmicrobatches = 10").stored_sum_s, 2.0 / 3.0, 1e-9);
-    assert_near(parts("stored_sums = 'sync'\nmicrobatches = 1").stored_sum_s, 0.0, 1e-9);
-    assert_near(parts("microbatches = 20").stored_sum_s, 1.0 / 6.0, 1e-9);
-    assert_near(parts("stored_sums = 'trailing'").stored_sum_s, 0.0, 1e-9);
+    assert_near(
+        on_one_ssd("stored_sums = 'sync'\nmicrobatches = 10").stored_sum_s,
+        2.0 / 3.0,
+        1e-9,
+    );
+    assert_near(on_one_ssd("stored_sums = 'sync'\nmicrobatches = 1").stored_sum_s, 0.0, 1e-9);
+    assert_near(on_one_ssd("microbatches = 20\nlink_gbit = 800").stored_sum_s, 1.0 / 6.0, 1e-9);
+    // An exchange of 0.3 s outlasts that backward pass, and so hides more of the write.
+    assert_near(
+        on_one_ssd("microbatches = 20\nlink_gbit = 313.33333333").stored_sum_s,
+        1.0 / 3.0 - 0.3,
+        1e-9,
+    );
+    assert_near(on_one_ssd("stored_sums = 'trailing'").stored_sum_s, 0.0, 1e-9);
     assert_near(parts("disk_gb_s = 0.25\nstored_sums = 'trailing'").stored_sum_s, 3.0, 1e-9);
     assert_near(parts("disk_gb_s = 0.25\nstored_sums = 'off'").stored_sum_s, 0.0, 1e-9);
     assert_near(parts("microbatches = 1").exchange_s, 0.0, 1e-9);
@@ -171,7 +196,9 @@ fn the_parts_of_a_step_follow_from_sizes_links_disks_and_microbatches() {
 #[test]
 fn a_days_writes_count_the_sums_and_the_checkpoints() {
     let mut plan = Plan { days: 0.1, overhead: Overhead::of(0.0), ..Plan::default() };
-    plan.cluster.state_gb = 6144.0;
+    let cluster = &mut plan.cluster;
+    (cluster.state_gb, cluster.gradient_fraction) = (6144.0, 1.0 / 3.0);
+    (cluster.checkpoint_every_steps, cluster.disk_gb) = (10, 3840.0);
     // In each step 2 GB of sums, and in every tenth 4 GB of shards.
     let footprint = project(plan).footprint;
     assert_near(footprint.written_tb_per_day, 2.4 * 17.28, 1e-9);
@@ -279,8 +306,10 @@ proptest! {
         (cluster.spares_per_domain, cluster.state_gb) = (spares, state_gb);
         (plan.faults.hosts_per_day, plan.faults.domains_per_day) = (faults_per_day, 300.0);
         plan.faults.repair_hours = 0.01;
+        (plan.faults.slow_per_day, plan.faults.delays_per_day) = (300.0, faults_per_day);
+        (plan.costs.weighs_evictions, plan.costs.swaps_slow_hosts) = (seed & 1 > 0, seed & 2 > 0);
         let projection = project(plan);
-        for breakdown in projection.outcomes.iter().flat_map(|o| [&o.spareline, &o.rollback, &o.quick_restart]) {
+        for breakdown in projection.outcomes.iter().flat_map(|o| [&o.spareline, &o.rollback, &o.quick_restart, &o.swap]) {
             let over_time = &breakdown.goodput_over_time;
             assert_near(over_time.iter().sum::<f64>() / over_time.len() as f64, breakdown.goodput, 1e-6);
             prop_assert!(over_time.iter().all(|fraction| (-1e-6..1.0 + 1e-6).contains(fraction)));
