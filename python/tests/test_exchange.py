@@ -457,7 +457,9 @@ def test_a_model_that_is_compiled_as_one_graph_is_exact(lane_of, compiles_autogr
         lane.run_step(body)
 
 
-def test_a_cuda_graph_of_the_whole_backward_pass_is_refused(lane_of, kind, monkeypatch):
+def test_a_cuda_graph_of_the_backward_pass_that_nothing_has_announced_is_refused(
+    lane_of, kind, monkeypatch
+):
     host = lane_of(1).hosts[0]
     monkeypatch.setattr(torch.cuda, "is_current_stream_capturing", lambda: True)
     with pytest.raises(BadInputError, match="CUDA graph") if kind != "cpu" else nullcontext():

@@ -7,7 +7,7 @@ INCLUDES := $(addprefix -isystem , $(TORCH)/include $(PACKAGES)nvidia/cu13/inclu
 # nccl.h includes these without needing them, and older wheels lack what they include in turn.
 UNUSED_HEADERS := -D__CUDA_FP16_H__ -D__CUDA_BF16_H__ -D__CUDA_FP8_H__
 CXXFLAGS := -std=c++20 -O1 -g1 -fPIC -Wall $(INCLUDES) $(UNUSED_HEADERS)
-PRELOADED := cuda_api device memory switches nccl_api communicator kernel digest
+PRELOADED := cuda_api device graph memory switches nccl_api communicator kernel digest
 
 all: $(BUILD)/libcuda.so.1 $(BUILD)/liboperators.so
 

@@ -243,3 +243,49 @@ def test_a_norm_has_the_gradients_that_the_cpu_gives_in_float32(norm, dtype):
         return [each.to("cpu", dtype) for each in (output, x.grad, weight.grad)]
 
     torch.testing.assert_close(results("cuda"), results(torch.float32))
+
+
+def test_a_graph_runs_only_when_it_is_replayed_and_on_the_memory_of_its_capture():
+    total, graph, side = torch.zeros(3, device="cuda"), torch.cuda.CUDAGraph(), torch.cuda.Stream()
+    with torch.cuda.graph(graph):
+        side.wait_stream(torch.cuda.current_stream())
+        with torch.cuda.stream(side):
+            total.add_(1)
+        torch.cuda.current_stream().wait_stream(side)
+        doubled, noise = total * 2, torch.rand(3, device="cuda")
+    assert total.tolist() == [0] * 3
+    draws = []
+    for seed in 0, 1, 0:
+        torch.manual_seed(seed)
+        graph.replay()
+        draws.append(noise.tolist())
+    assert doubled.tolist() == [6] * 3
+    assert draws[0] == draws[2] != draws[1]
+
+
+@pytest.mark.parametrize(("mode", "code"), [("thread_local", 0), ("global", 1)])
+def test_a_query_on_another_thread_ruins_a_capture_in_the_global_mode(mode: str, code: int):
+    script = """
+    import sys, threading, torch
+    event = torch.cuda.current_stream().record_event()
+    with torch.cuda.graph(torch.cuda.CUDAGraph(), capture_error_mode=sys.argv[1]):
+        (thread := threading.Thread(target=event.query)).start()
+        thread.join()
+    """
+    assert in_new_process(script, mode).wait(PATIENCE_S) == code
+
+
+def test_each_replay_of_a_collective_is_a_new_one():
+    def add_up(nccl, rank: int) -> list[float]:
+        tensor, graph = torch.full((2,), rank + 1.0, device="cuda"), torch.cuda.CUDAGraph()
+        with torch.cuda.stream(torch.cuda.Stream()):
+            torch.cuda.synchronize()
+            graph.capture_begin(capture_error_mode="thread_local")
+            nccl.allreduce([tensor]).wait()
+            graph.capture_end()
+        graph.replay()
+        nccl.allreduce([tensor]).wait()
+        graph.replay()
+        return tensor.tolist()
+
+    assert on_ranks(2, add_up) == [[12, 12]] * 2

@@ -68,6 +68,8 @@ class Observer:
         self._task: Task.Compute | None = None
         self._may_repeat = self._may_count_down = False
         gradients.on_backward = self._after_accumulation
+        gradients.graphed.after_capture = probes.edits.after_capture
+        gradients.graphed.before_replay = probes.edits.before_replay
         if group is not None:
             group.router.before_sum = probes.edits.begin_sum
             group.router.are_gradients = probes.edits.are_gradients

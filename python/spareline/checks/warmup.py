@@ -1,7 +1,7 @@
 """The checks of a host's warm-up, in the order in which that reaches them."""
 
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import AbstractContextManager, ExitStack
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from dataclasses import replace
 from typing import TYPE_CHECKING
 
@@ -97,6 +97,19 @@ class WarmupChecks:
                 yield from world_probes.check_collectives(
                     probes, model, sharding, groups, has_divisor=has_divisor
                 )
+        check_unchanged(self._known, self._restore)
+
+    def capturing_pass(self) -> Passes[None]:
+        """What it changes is set-up, since every new process runs it."""
+        self._probes.around_body = lambda: self._body.on_every_host([])
+        try:
+            yield from self._probes.run_pass()
+        finally:
+            self._probes.around_body = nullcontext
+
+    def probes_of_replays(self) -> Passes[None]:
+        """The latest pass has replayed the script's CUDA graphs, as every later one will."""
+        yield from self._probes.check_warmup()
         check_unchanged(self._known, self._restore)
 
     def probes_for_balance(self, sharding: "Sharding | None") -> Passes[None]:

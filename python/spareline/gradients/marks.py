@@ -18,6 +18,7 @@ import torch
 from torch import Tensor
 
 from spareline import _native, torch_compat
+from spareline.cuda_graphs import graphs
 from spareline.gradients.schedule import Countdown
 from spareline.layout import local, local_piece, local_pieces
 from spareline.state import device_digest
@@ -134,9 +135,9 @@ class Marks:
             self._countdown = None
 
     def _flush(self) -> None:
-        """Queues the checksums of the waiting gradients."""
+        """Queues the checksums of the waiting gradients. In a capture they have no values yet."""
         waiting, self._waiting, self._waiting_bytes = self._waiting, {}, 0
-        if waiting:
+        if waiting and graphs.capture is None:
             for stream in self._streams.values():
                 if stream != (current := torch.cuda.current_stream(self._gpu)):
                     current.wait_stream(stream)

@@ -6,7 +6,8 @@ and tell the failure detector whether this rank waits. They never abort or delay
 """
 
 import atexit
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import cache
 from hashlib import blake2b
 from typing import Any
@@ -14,8 +15,10 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
-from spareline import torch_compat
+from spareline import cuda_graphs, torch_compat
 from spareline._native import Host
+from spareline.cuda_graphs import Capture, graphs
+from spareline.heuristics import Check
 from spareline.parallel.backends import Backends
 from spareline.parallel.native_waits import Mark, NativeWaits
 from spareline.parallel.process_group import (
@@ -50,6 +53,7 @@ class NativeCalls:
         torch_compat.wrap_group_methods(torch_compat.END_BATCH, self._ending_batch)
         torch_compat.wrap_group_methods("allreduce allreduce_coalesced reduce", self._reducing)
         atexit.register(self._unhook)
+        cuda_graphs.watch()
 
     def may_have_failed(self) -> bool:
         """Whether the latest call has raised. A `for` loop hides that from its iterator."""
@@ -71,6 +75,8 @@ class NativeCalls:
                 return
             if router.observer is not None:
                 router.observer(_as_call(subgroup, name, flow, call))
+            if graphs.capture is not None and torch.cuda.is_current_stream_capturing():
+                self._note_captured(graphs.capture, name, is_alone=is_alone)
             if is_alone:
                 return
             self._check_call(name)
@@ -94,6 +100,24 @@ class NativeCalls:
 
         group.register_pre_hook(_HOOK_ID, before)
         group.register_post_hook(_HOOK_ID, after)
+
+    def _note_captured(self, capture: Capture, name: str, *, is_alone: bool) -> None:
+        if not graphs.may_capture:
+            Check.COLLECTIVES.refuse(
+                f"a CUDA graph is capturing the collective `{name}`, which the warm-up's checks "
+                "have yet to see",
+                cuda_graphs.WAIT_FOR_CHECKS,
+            )
+        if not is_alone:
+            capture.around_replay[self] = self._replaying
+
+    @contextmanager
+    def _replaying(self) -> Iterator[None]:
+        """To the lane, a graph with collectives is one launch."""
+        self._check_call("replay of a CUDA graph")
+        self._router.calls += 1
+        self._router.before_launch()
+        yield
 
     def _starting_batch(self, _: str, start: Callable[..., Any]) -> Callable[..., Any]:
         """A batch is one launch, and no bucket can leave while it is open."""

@@ -107,6 +107,7 @@ class Loop:
             trainer, position, link, self.follow_up, self.crashes, self.checks.halting
         )
         self._warmup = WarmUp(trainer, position, self._feed, self.checks.warmup)
+        self.may_capture = self._warmup.captures.ask
         self._meeting = None if trainer.sharding is None else Meeting(trainer.sharding)
         self._takeover = Takeover(trainer, position, link, self.follow_up, self.evaluations)
         self._stage = Stage.NEW

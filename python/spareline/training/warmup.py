@@ -14,6 +14,7 @@ from torch import Tensor
 from spareline._native import Task
 from spareline.checks.requests import Batch, Passes, PassRequest
 from spareline.checks.warmup import WarmupChecks
+from spareline.cuda_graphs import WAIT_FOR_CHECKS
 from spareline.data.batch import BatchId
 from spareline.errors import GroupBroken, refusal
 from spareline.gradients.headroom import leave_headroom, used_outside_cache
@@ -22,6 +23,7 @@ from spareline.state.dynamic_rope import remember_lengths
 from spareline.state.model import Place, facts
 from spareline.state.optimizers import describe_state, state_keys
 from spareline.state.settings import Facts
+from spareline.training.captures import Captures
 from spareline.training.feed import Feed
 from spareline.training.metrics import Metrics, MetricsFormat
 from spareline.training.position import Pass, Position
@@ -55,6 +57,7 @@ class WarmUp:
         self._first = self._first_passes()
         #: Whether the passes that test a balanced run have begun. They are the last ones.
         self._knows_of_balance = False
+        self.captures = Captures()
 
     def __enter__(self) -> None:
         pass
@@ -70,6 +73,7 @@ class WarmUp:
         if (first := next(self._first, None)) is not None:
             return first
         if self._findings is None:
+            self.captures.allow()
             return None
         self._position.step = 1
         sharding = self._trainer.sharding
@@ -156,6 +160,8 @@ class WarmUp:
         yield from self._checks.probes(source, first, sharding, has_divisor=has_divisor)
         if sharding is not None and sharding.group.slot.is_balanced:
             yield from self._probes_for_balance(sharding.group.slot)
+        gather = (lambda ours: [ours]) if sharding is None else sharding.group.gather
+        yield from self.captures.passes(self._checks, gather)
 
     def _probes_for_balance(self, slot: Task.Prepare) -> Passes[None]:
         self._knows_of_balance = True
@@ -187,7 +193,8 @@ class WarmUp:
         if not (self._has_gradient() or state.is_frozen):
             raise refusal(
                 "no parameter has a gradient",
-                "call loss.backward() before run.step(), and not inside a CUDA graph",
+                "call loss.backward() before run.step(); if a CUDA graph holds it, "
+                + WAIT_FOR_CHECKS,
             )
         state.attributes.note_default_modes()
         state.buffers.busy = busy = state.buffers.changed()

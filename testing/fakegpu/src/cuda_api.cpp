@@ -13,6 +13,7 @@
 
 #include "communicator.h"
 #include "device.h"
+#include "graph.h"
 #include "memory.h"
 #include "switches.h"
 
@@ -144,6 +145,7 @@ cudaError_t cudaDeviceCanAccessPeer(int* can, int, int) {
 }
 
 cudaError_t cudaDeviceSynchronize() {
+  if (cudaError_t error = check_captures()) return error;
   synchronize_device();
   return count_synchronization();
 }
@@ -195,7 +197,7 @@ cudaError_t cudaPointerGetAttributes(cudaPointerAttributes* attributes, const vo
 }
 
 // A pageable source is staged before the call returns, and a pageable target makes the call wait
-// for the stream (CUDA Runtime API, "API synchronization behavior").
+// for the stream (CUDA Runtime API, "API synchronization behavior"). A graph keeps the address.
 cudaError_t cudaMemcpyAsync(void* to, const void* from, size_t bytes, cudaMemcpyKind kind,
                             cudaStream_t handle) {
   Stream* stream = stream_of(handle);
@@ -204,7 +206,7 @@ cudaError_t cudaMemcpyAsync(void* to, const void* from, size_t bytes, cudaMemcpy
   if (kind == cudaMemcpyDeviceToHost) totals.bytes_to_host += bytes;
   if (is_dry() || is_inside_emulated_operator()) {
     if (is_to_pageable) memset(to, 0, bytes);
-  } else if (allocation_at(from)) {
+  } else if (allocation_at(from) || is_capturing(stream)) {
     enqueue(stream, [=] { memmove(to, from, bytes); });
   } else {
     const std::string staged(static_cast<const char*>(from), bytes);
@@ -238,11 +240,13 @@ cudaError_t cudaStreamGetPriority(cudaStream_t stream, int* priority) {
 }
 
 cudaError_t cudaStreamSynchronize(cudaStream_t stream) {
+  if (cudaError_t error = check_captures(stream_of(stream))) return error;
   synchronize(stream_of(stream));
   return count_synchronization();
 }
 
 cudaError_t cudaStreamQuery(cudaStream_t stream) {
+  if (cudaError_t error = check_captures(stream_of(stream))) return error;
   const bool is_ready = is_idle(stream_of(stream));
   if (cudaError_t error = context_error()) return error;
   return is_ready ? cudaSuccess : cudaErrorNotReady;
@@ -252,21 +256,6 @@ cudaError_t cudaStreamWaitEvent(cudaStream_t stream, cudaEvent_t event, unsigned
   wait_on_stream(stream_of(stream), Event::of(event).mark());
   return context_error();
 }
-
-// CUDA graphs are not modelled, so no stream is ever capturing.
-
-cudaError_t cudaStreamIsCapturing(cudaStream_t, cudaStreamCaptureStatus* status) {
-  *status = cudaStreamCaptureStatusNone;
-  return cudaSuccess;
-}
-
-cudaError_t cudaStreamGetCaptureInfo(cudaStream_t stream, cudaStreamCaptureStatus* status,
-                                     unsigned long long*, cudaGraph_t*, const cudaGraphNode_t**,
-                                     const cudaGraphEdgeData**, size_t*) {
-  return cudaStreamIsCapturing(stream, status);
-}
-
-cudaError_t cudaThreadExchangeStreamCaptureMode(cudaStreamCaptureMode*) { return cudaSuccess; }
 
 // Events
 
@@ -292,11 +281,13 @@ cudaError_t cudaEventRecordWithFlags(cudaEvent_t event, cudaStream_t stream, uns
 }
 
 cudaError_t cudaEventSynchronize(cudaEvent_t event) {
+  if (cudaError_t error = check_captures(nullptr, Event::of(event).mark().get())) return error;
   synchronize(Event::of(event).mark());
   return count_synchronization();
 }
 
 cudaError_t cudaEventQuery(cudaEvent_t event) {
+  if (cudaError_t error = check_captures(nullptr, Event::of(event).mark().get())) return error;
   const bool is_ready = is_reached(Event::of(event).mark());
   if (cudaError_t error = context_error()) return error;
   return is_ready ? cudaSuccess : cudaErrorNotReady;

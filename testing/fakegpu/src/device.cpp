@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "graph.h"
 #include "switches.h"
 
 namespace fakegpu {
@@ -178,17 +179,21 @@ long streams_used() {
 }
 
 void enqueue(Stream* stream, std::function<void()> work) {
-  issue(stream, {.run = std::move(work)});
+  if (is_capturing(stream)) {
+    capture(stream, [work] { return work; });
+  } else {
+    issue(stream, {.run = std::move(work)});
+  }
 }
 
 std::shared_ptr<Mark> record(Stream* stream) {
   auto mark = std::make_shared<Mark>();
-  issue(stream, {.reaches = mark});
+  if (!capture_record(stream, mark)) issue(stream, {.reaches = mark});
   return mark;
 }
 
 void wait_on_stream(Stream* stream, std::shared_ptr<Mark> mark) {
-  issue(stream, {.waits_for = std::move(mark)});
+  if (!capture_wait(stream, mark)) issue(stream, {.waits_for = std::move(mark)});
 }
 
 bool is_reached(const std::shared_ptr<Mark>& mark) {

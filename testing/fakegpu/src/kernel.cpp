@@ -10,6 +10,7 @@
 #include <fstream>
 #include <optional>
 
+#include "graph.h"
 #include "switches.h"
 
 namespace fakegpu {
@@ -28,10 +29,15 @@ class Message {
       : communicator_(communicator), transfer_(transfer) {
     const int from = is_send() ? communicator.rank : transfer.peer;
     const int to = is_send() ? transfer.peer : communicator.rank;
-    const long number = (is_send() ? communicator.sent : communicator.received)[transfer.peer]++;
     const std::string pair = std::to_string(from) + "-" + std::to_string(to);
     connection_ = (transfer.kind == Transfer::kCollective ? "ring-" : "p2p-") + pair;
-    path_ = communicator.folder + "/" + pair + "-" + std::to_string(number);
+    path_ = communicator.folder + "/" + pair + "-";
+  }
+
+  // A graph does this at each of its launches.
+  void take_number() {
+    auto& counts = is_send() ? communicator_.sent : communicator_.received;
+    path_ += std::to_string(counts[transfer_.peer]++);
   }
 
   // The names of this rank's end of the connection, and of the peer's.
@@ -104,7 +110,7 @@ class Message {
   std::optional<Clock::time_point> dead_since_, sent_at_;
 };
 
-void run_on_device(Kernel& kernel, std::vector<Message>& messages) {
+void run_on_device(const Kernel& kernel, std::vector<Message>& messages) {
   Communicator& communicator = *kernel.communicator;
   auto advance_all = [&] {
     return std::ranges::count_if(messages, [](Message& each) { return !each.advance(); }) == 0;
@@ -175,8 +181,13 @@ ncclResult_t launch(Kernel kernel) {
       ends.push_back(messages.emplace_back(communicator, transfer).ends());
     }
     if (ncclResult_t error = communicator.connect(ends)) return error;
-    communicator.kernels++;
-    enqueue(kernel.stream, [kernel, messages]() mutable { run_on_device(kernel, messages); });
+    const Node node = [kernel, messages] {
+      std::vector<Message> numbered = messages;
+      for (Message& message : numbered) message.take_number();
+      kernel.communicator->kernels++;
+      return [kernel, numbered]() mutable { run_on_device(kernel, numbered); };
+    };
+    if (!capture(kernel.stream, node)) enqueue(kernel.stream, node());
     return ncclSuccess;
   });
 }

@@ -13,9 +13,11 @@
 #include <c10/util/accumulate.h>
 #include <torch/library.h>
 
+#include <atomic>
 #include <set>
 
 #include "device.h"
+#include "graph.h"
 #include "switches.h"
 
 namespace {
@@ -76,11 +78,19 @@ void copy_result(const IValue& to, const IValue& from) {
   }
 }
 
-// A CPU generator whose numbers follow from the state of the GPU's generator.
-at::Generator generator_on_cpu(const IValue& given, c10::Device device) {
-  const at::Generator gpu =
+// Gives a CPU generator whose numbers follow from the state of the GPU's generator. For a graph
+// that is its state at each launch (ATen/cuda/CUDAGeneratorImpl.h). Unlike on a GPU, the numbers
+// then differ from those of the same operator outside a graph.
+std::function<at::Generator()> generator_on_cpu(const IValue& given, c10::Device device,
+                                                bool is_captured) {
+  static std::atomic<uint64_t> captured_draws;
+  at::Generator gpu =
       given.isNone() ? at::globalContext().defaultGenerator(device) : given.toGenerator();
-  return at::detail::createCPUGenerator(gpu.current_seed() * 1000003 + gpu.get_offset());
+  if (is_captured) gpu = gpu.graphsafe_get_state();
+  return [gpu, draw = is_captured ? ++captured_draws : 0] {
+    const uint64_t seed = gpu.current_seed() * 1000003 + gpu.get_offset() + draw * 7919;
+    return at::detail::createCPUGenerator(seed);
+  };
 }
 
 // A GPU's `native_dropout` draws from that GPU's generator (ATen/native/cuda/Dropout.cu), but has
@@ -141,22 +151,30 @@ class Queued : public c10::OperatorKernel {
     if (me.launches == launches) return;
 
     at::AutoDispatchBelowADInplaceOrView below_autograd;
-    Stack inputs = arguments_on_cpu(schema, arguments);
-    if (auto index = schema.argumentIndexWithName("generator")) {
-      inputs[*index] = generator_on_cpu(arguments[*index], stack->back().toTensor().device());
-    }
+    const Stack inputs = arguments_on_cpu(schema, arguments);
     Stack results;
     const auto returned = stack->end() - schema.returns().size();
     for (size_t i = 0; i < schema.returns().size(); i++) {
       const bool is_an_argument = schema.returns()[i].alias_info();
       results.push_back(is_an_argument ? IValue() : on_cpu(returned[i], true));
     }
-    if (schema.name() == "aten::native_dropout" && inputs[2].toOptional<bool>().value_or(true)) {
-      const at::Generator generator = generator_on_cpu(IValue(), arguments[0].toTensor().device());
-      fakegpu::enqueue(me.stream, [=] { drop_out(inputs, results, generator); });
-    } else {
-      fakegpu::enqueue(me.stream, [op, inputs, results] { run_on_cpu(op, inputs, results); });
+    const bool is_captured = fakegpu::is_capturing(me.stream);
+    fakegpu::Node node = [=] { return [=] { run_on_cpu(op, inputs, results); }; };
+    if (auto index = schema.argumentIndexWithName("generator")) {
+      const c10::Device device = stack->back().toTensor().device();
+      node = [=, generator = generator_on_cpu(arguments[*index], device, is_captured)] {
+        Stack seeded = inputs;
+        seeded[*index] = generator();
+        return [=] { run_on_cpu(op, seeded, results); };
+      };
+    } else if (schema.name() == "aten::native_dropout" &&
+               inputs[2].toOptional<bool>().value_or(true)) {
+      const c10::Device device = arguments[0].toTensor().device();
+      node = [=, generator = generator_on_cpu(IValue(), device, is_captured)] {
+        return [=, seeded = generator()] { drop_out(inputs, results, seeded); };
+      };
     }
+    if (!fakegpu::capture(me.stream, node)) fakegpu::enqueue(me.stream, node());
     if (me.synchronizations != synchronizations) fakegpu::synchronize(me.stream);
   }
 

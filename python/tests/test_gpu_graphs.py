@@ -1,0 +1,129 @@
+"""CUDA graphs give the weights of plain PyTorch without graphs, or are refused."""
+
+import os
+from collections import Counter
+from copy import deepcopy
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+import pytest
+import torch
+
+import graphs_script
+from cluster import Cluster, lines
+from spareline import BadInputError, BatchId, cuda_graphs, torch_compat
+from spareline.training.graphed_update import watching_captures
+from stub_host import StubRun
+from test_gpu_faults import OPTIONS
+from test_native_groups import ON_FAKE_GPU, restarting
+
+pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no GPU")
+
+
+def plain_weights(steps: list[list[tuple[int, int]]], ranks: int = 1) -> dict[str, torch.Tensor]:
+    """Each step has its groups, with the numbers of their batches."""
+    model = graphs_script.new_model()
+    optimizer, schedule = graphs_script.new_optimizer(model)
+    for batches in steps:
+        optimizer.zero_grad()
+        ids = [BatchId(*each, rank, 2, ranks, 0) for each in batches for rank in range(ranks)]
+        for each in ids:
+            graphs_script.forward_backward(model, graphs_script.load(each).cuda())
+        for parameter in model.parameters():
+            parameter.grad /= len(ids)
+        torch.nn.utils.clip_grad_norm_(model.parameters(), graphs_script.CLIP_NORM)
+        optimizer.step()
+        schedule.step()
+    return {name: each.cpu() for name, each in model.state_dict().items()}
+
+
+def logged_batches(cluster: Cluster) -> list[list[tuple[int, int]]]:
+    steps, earlier = [], Counter()
+    for line in lines(cluster.dir / "steps.jsonl"):
+        numbers = line.get("batches") or [earlier[group] for group in line["groups"]]
+        steps.append(list(zip(line["groups"], numbers, strict=True)))
+        earlier.update(line["groups"])
+    return steps
+
+
+@pytest.fixture
+def train(monkeypatch, tmp_path):
+    """Trains a new host of a run in this process, and returns its weights."""
+
+    def train(stub: StubRun, ways: str, steps: int) -> dict[str, torch.Tensor]:
+        monkeypatch.setattr("spareline.run.Connection", stub.connect)
+        run, train_step = graphs_script.build(ways.split())
+        run.train(train_step, graphs_script.load, steps=steps)
+        return {k: it.cpu() for k, it in run._loop.trainer.setup.model.state_dict().items()}
+
+    monkeypatch.setenv("SPARELINE_DIR", str(tmp_path))
+    return train
+
+
+@pytest.mark.parametrize("ways", ["", "microbatch accumulates", "layers", "optimizer"])
+def test_graphs_give_plain_weights_on_a_new_host_and_on_one_that_goes_on(train, ways: str):
+    stub = StubRun()
+    for steps in 4, 8:
+        expected = plain_weights([[(0, number)] for number in range(steps)])
+        torch.testing.assert_close(train(stub, ways, steps), expected)
+
+
+@pytest.mark.parametrize(
+    ("ways", "words"),
+    [
+        ("early", "run.may_capture"),
+        ("microbatch", "would overwrite a gradient"),
+        ("clips-inside", "changes the gradient"),
+        ("clips-after", "changes the gradient"),
+        ("updates-inside", "before its commit"),
+        ("optimizer fixed-rate", "`lr` has changed"),
+    ],
+)
+def test_a_graph_that_would_train_otherwise_is_refused(train, ways: str, words: str):
+    with pytest.raises(BadInputError, match=words):
+        train(StubRun(), ways, steps=4)
+
+
+@ON_FAKE_GPU
+def test_graphs_go_on_through_a_redone_step_a_return_and_a_kill(cluster: Cluster):
+    options = f"--groups 2 --min-groups 1 --spares 1 --coordinators 1 {OPTIONS}"
+    cluster.launch(options, graphs_script.__file__, "microbatch", "accumulates", "optimizer")
+    cluster.train(groups=2)
+    for number in SIGSTOP, SIGKILL:
+        cluster.send(number, name := cluster.holder(1))
+        cluster.train(groups=1, steps=2)
+        if number == SIGSTOP:
+            cluster.send(SIGCONT, name)
+        cluster.train(groups=2)
+    cluster.stop()
+    assert "slower than they could be" not in cluster.output()
+    torch.testing.assert_close(cluster.export(), plain_weights(logged_batches(cluster)))
+
+
+@ON_FAKE_GPU
+@pytest.mark.skipif(torch_compat.RELEASE < (2, 16), reason="this needs PyTorch 2.16")
+def test_a_graph_may_hold_the_collectives_of_fsdp(cluster: Cluster, monkeypatch):
+    monkeypatch.setenv("FAKEGPU_QUEUES", "1")
+    options = f"--groups 2 --hosts-per-group 2 --spares 1 --coordinators 1 {OPTIONS}"
+    cluster.launch(options, graphs_script.__file__, "fsdp")
+    cluster.train(groups=2)
+    with restarting(cluster, 1, 1) as (_, pid):
+        os.kill(pid, SIGKILL)
+    cluster.stop()
+    torch.testing.assert_close(cluster.export(), plain_weights(logged_batches(cluster), ranks=2))
+
+
+def test_an_optimizers_graph_follows_state_and_gradients_that_have_moved():
+    def weights(ways: list[str]) -> dict[str, torch.Tensor]:
+        cuda_graphs.watch()
+        optimizer, _ = graphs_script.new_optimizer(model := graphs_script.new_model(), ways)
+        for number in range(4):
+            optimizer.zero_grad()
+            batch = graphs_script.load(BatchId(0, number, 0, 1, 1, 0))
+            graphs_script.forward_backward(model, batch.cuda())
+            optimizer.load_state_dict(deepcopy(optimizer.state_dict()))
+            optimizer.param_groups[0]["lr"] /= 2
+            with watching_captures(optimizer):
+                optimizer.step()
+        return model.state_dict()
+
+    torch.testing.assert_close(weights(["optimizer"]), weights([]))
