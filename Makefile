@@ -29,7 +29,7 @@ TORCHTITAN_TESTS := --disable-plugin-autoload -p xdist python/tests/test_torchti
 # Megatron needs CUDA, so it runs on the fake GPU, which has no compiled kernels.
 MEGATRON := $(CURDIR)/$(VENV)/megatron
 ON_MEGATRON := PYTHONPATH=$(MEGATRON) TORCHDYNAMO_DISABLE=1 testing/fakegpu/run env
-MEGATRON_TESTS := python/tests/test_megatron.py python/tests/test_torchao.py
+MEGATRON_TESTS := python/tests/test_megatron*.py python/tests/test_torchao.py
 # The tests with "cuda" or "gpu" in their names run on a model of CUDA and NCCL.
 FAKEGPU_TESTS := testing/fakegpu/run env $(PYTEST) $(OWN_CORES) --maxprocesses=8 \
 	-k 'cuda or gpu' testing/fakegpu python/tests

@@ -48,6 +48,7 @@ nav:
       - docs/HUGGINGFACE.md
       - docs/LIGHTNING.md
       - docs/TRAINERS.md
+      - docs/MOVING.md
   - Operating:
       - docs/PLANNING.md
       - docs/DEPLOYMENT.md

@@ -1,107 +1,64 @@
-"""Converts an exported checkpoint to torch.distributed.checkpoint's or Hugging Face's format.
+"""Converts an exported checkpoint to the format of another library.
 
     spareline checkpoint export all.safetensors --store runs/gpt/store --optimizer
     python -m spareline.convert dcp all.safetensors gpt-dcp
     python -m spareline.convert hf all.safetensors gpt-hf
 
+A torchtitan run's export becomes torchtitan's own full checkpoint, or a model for transformers.
+Add the options that name its recipe:
+
+    python -m spareline.convert torchtitan all.safetensors step-500 --module M --config C
+    python -m spareline.convert torchtitan-hf all.safetensors llama-hf --module M --config C
+
 The export is mapped into memory, so it may be larger than the machine's.
 """
 
 import argparse
-import json
-import re
-import warnings
-from collections.abc import Iterable, Mapping
+import sys
 from pathlib import Path
 from typing import Any
 
-import torch.distributed.checkpoint as dcp
-from safetensors import safe_open
-from safetensors.torch import load_file, save_file
-from torch import Tensor
-
-from spareline import tree
-from spareline._native import sync_tree
-from spareline.state.model import is_optimizers
-
-_OPTIMIZER = "optimizer."
-_PRIVATE = "spareline."
-_NAMES = "state_dict_names"
-_LARGE_VALUES = re.compile(r"spareline\.values\.[0-9a-f]{16}")
+from spareline._native import BadInputError
+from spareline.exported import Exported, new_folder
+from spareline.formats import FILE_BYTES_MAX, write_dcp, write_safetensors
 
 
 def to_dcp(export: Path, folder: Path, *, model_key: str = "model") -> None:
     """Writes `{model_key: ..., "optimizer": {"state": ...}}`, with the names of `get_state_dict`.
 
-    With an empty `model_key` the model's tensors are at the top level, as torchtitan has them.
+    With an empty `model_key` the model's tensors are at the top level.
     """
-    tensors, prefix = load_file(export), f"{model_key}." if model_key else ""
-    names = _names_in(export)
-    flat: dict[str, Any] = {prefix + name: it for name, it in _model_of(tensors, names).items()}
-    flat |= {prefix + tied: tensors[first] for first, *others in names.values() for tied in others}
-    for path, node in (values := _values_of(export, tensors)).items():
-        name = path.partition(".")[2]
-        if path.startswith(_OPTIMIZER):
-            for key, value in tree.decode(node, lambda name, _: tensors[name]).items():
-                flat[f"optimizer.state.{name}.{key}"] = value
-        elif path.endswith("._extra_state") and name not in tensors:
-            flat[prefix + name] = tree.decode(node, lambda name, _: tensors[name])
-    if not values:  # An earlier version's file has only the tensors.
-        for name in (each for each in tensors if is_optimizers(each, tensors)):
-            flat[f"optimizer.state.{name.removeprefix(_OPTIMIZER)}"] = tensors[name]
-    folder.mkdir(parents=True)
-    with warnings.catch_warnings():
-        warnings.filterwarnings("ignore", "torch.distributed is disabled")
-        dcp.save(flat, checkpoint_id=folder, no_dist=True)
-    sync_tree(folder)
+    exported, prefix = Exported(export), f"{model_key}." if model_key else ""
+    model = exported.model(with_tied=True) | exported.extra_states()
+    flat: dict[str, Any] = {prefix + name: it for name, it in model.items()}
+    for name, entries in exported.optimizer_states().items():
+        flat |= {f"optimizer.state.{name}.{key}": it for key, it in entries.items()}
+    with new_folder(folder) as draft:
+        write_dcp(flat, draft)
 
 
-def to_hugging_face(export: Path, folder: Path, *, file_bytes_max: int = 5 * 10**9) -> None:
+def to_hugging_face(export: Path, folder: Path, *, file_bytes_max: int = FILE_BYTES_MAX) -> None:
     """Writes the model's weights and their index. `from_pretrained` also needs a config.json."""
-    files: list[dict[str, Tensor]] = [{}]
-    total_bytes = file_bytes = 0
-    for name, tensor in _model_of(load_file(export), _names_in(export)).items():
-        if files[-1] and file_bytes + tensor.nbytes > file_bytes_max:
-            files.append({})
-            file_bytes = 0
-        files[-1][name] = tensor
-        total_bytes, file_bytes = total_bytes + tensor.nbytes, file_bytes + tensor.nbytes
-    folder.mkdir(parents=True)
-    weight_map: dict[str, str] = {}
-    for number, tensors in enumerate(files, 1):
-        file = f"model-{number:05}-of-{len(files):05}.safetensors"
-        save_file(tensors, folder / file, metadata={"format": "pt"})
-        weight_map |= dict.fromkeys(tensors, file)
-    index = {"metadata": {"total_size": total_bytes}, "weight_map": weight_map}
-    (folder / "model.safetensors.index.json").write_text(json.dumps(index, indent=2))
-    sync_tree(folder)
+    with new_folder(folder) as draft:
+        write_safetensors(Exported(export).model(), draft, file_bytes_max)
 
 
-def _model_of(tensors: Mapping[str, Tensor], renamed: Iterable[str]) -> dict[str, Tensor]:
-    public = {name: tensor for name, tensor in tensors.items() if not name.startswith(_PRIVATE)}
-    names = {*tensors, *renamed}
-    return {name: tensor for name, tensor in public.items() if not is_optimizers(name, names)}
+def _convert(args: argparse.Namespace, of_recipe: list[str]) -> None:
+    file_bytes_max = int(args.max_file_gb * 1e9)
+    if args.format == "dcp":
+        return to_dcp(args.export, args.folder, model_key=args.model_key)
+    if args.format == "hf":
+        return to_hugging_face(args.export, args.folder, file_bytes_max=file_bytes_max)
 
+    from torchtitan.config import ConfigLoader
 
-def _metadata_of(export: Path) -> dict[str, str]:
-    with safe_open(export, "pt") as file:
-        return file.metadata() or {}
+    from spareline.integrations import torchtitan
 
-
-def _names_in(export: Path) -> dict[str, list[str]]:
-    """The names in the `state_dict` of each tensor that has several there, or another."""
-    return dict(json.loads(_metadata_of(export).get(_NAMES, "{}")))
-
-
-def _values_of(export: Path, tensors: Mapping[str, Tensor]) -> dict[str, Any]:
-    """The optimizer's entries and the modules' extra state, as `tree.encode` wrote them."""
-    metadata = _metadata_of(export)
-    wanted = (it for it in metadata if it.startswith(_OPTIMIZER) or it.endswith("._extra_state"))
-    values = {path: json.loads(metadata[path]) for path in wanted}
-    for name, tensor in tensors.items():
-        if _LARGE_VALUES.fullmatch(name):
-            values = json.loads(tensor.numpy().tobytes()) | values
-    return values
+    recipe = ConfigLoader().load(of_recipe)
+    if args.format == "torchtitan":
+        torchtitan.write_checkpoint(recipe, args.export, args.folder)
+    else:
+        torchtitan.write_hugging_face(recipe, args.export, args.folder, file_bytes_max)
 
 
 def main() -> None:
@@ -109,21 +66,24 @@ def main() -> None:
         prog="python -m spareline.convert",
         description=__doc__,
         formatter_class=argparse.RawDescriptionHelpFormatter,
+        allow_abbrev=False,
     )
-    parser.add_argument("format", choices=["dcp", "hf"])
+    parser.add_argument("format", choices=["dcp", "hf", "torchtitan", "torchtitan-hf"])
     parser.add_argument("export", type=Path, help="a file from `spareline checkpoint export`")
     parser.add_argument("folder", type=Path, help="the folder to write; it must not exist yet")
     parser.add_argument("--model-key", default="model", help="dcp: the model's key, or ''")
     parser.add_argument("--max-file-gb", type=float, default=5, help="hf: the size of each file")
-    args = parser.parse_args()
+    args, of_recipe = parser.parse_known_args()
+    if of_recipe and not args.format.startswith("torchtitan"):
+        parser.error(f"unrecognized arguments: {' '.join(of_recipe)}")
     if not args.export.is_file():
         parser.error(f"{args.export} is not a file")
     if args.folder.exists():
         parser.error(f"{args.folder} exists already")
-    if args.format == "dcp":
-        to_dcp(args.export, args.folder, model_key=args.model_key)
-    else:
-        to_hugging_face(args.export, args.folder, file_bytes_max=int(args.max_file_gb * 1e9))
+    try:
+        _convert(args, of_recipe)
+    except BadInputError as error:
+        sys.exit(f"error: {error}")
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ from torch.utils.data import DataLoader, Subset
 
 import spareline
 
-GROUPS, SIZE = 2, 3
+GROUPS, SIZE, DETOUR = 2, 3, 7
 SAMPLES = torch.rand(600, 4, dtype=torch.float32, generator=torch.Generator().manual_seed(0))
 
 
@@ -41,7 +41,36 @@ def shard_loader(shard) -> DataLoader:
     return DataLoader(Subset(SAMPLES, own.flatten().tolist()), SIZE)
 
 
+class Rows:
+    """A shard's batches. The count of the steps does not tell where it stands after a load."""
+
+    def __init__(self, shard) -> None:
+        self.batches, self.next = list(shard_loader(shard)), 0
+        self.batches[:0] = self.batches[-DETOUR:]
+
+    def __iter__(self):
+        while self.next < len(self.batches):
+            self.next += 1
+            yield self.batches[self.next - 1]
+
+    def state_dict(self) -> dict:
+        return {"next": self.next}
+
+    def load_state_dict(self, state: dict) -> None:
+        self.next = state["next"]
+
+
+def stream_from(state: dict, epochs: int | None = None):
+    return lambda: spareline.Stream(Rows, epochs=epochs, start=lambda _: (0, state))
+
+
 SOURCES = {
+    "loaded": stream_from({"next": DETOUR + 20}),
+    "unloaded": lambda: spareline.Stream(Rows),
+    "used-up": stream_from({"next": 1000}, epochs=1),
+    "misloaded": stream_from({"other": 0}),
+    "ramped": lambda: DataLoader(torch.cat([SAMPLES[: DETOUR * GROUPS * SIZE], SAMPLES]), SIZE),
+    "short": lambda: lambda it: SAMPLES.split(SIZE)[:30][it.batch * it.groups + it.group],
     "loader": lambda: DataLoader(SAMPLES, SIZE),
     "shuffled": lambda: DataLoader(SAMPLES, SIZE, shuffle=True),
     "function": lambda: lambda it: SAMPLES[it.indices(SIZE, len(SAMPLES), shuffle=False)],
@@ -53,7 +82,14 @@ def main(saved: Path, source: str, start_step: int, steps: int, half_life: int =
     model, optimizer, schedule = (parts := build(half_life)).values()
     for name, state in torch.load(saved).items():
         parts[name].load_state_dict(state)
-    run = spareline.Run(model, optimizer, state={"schedule": schedule}, start_step=start_step)
+    start_batch = start_step + DETOUR if source == "ramped" else None
+    run = spareline.Run(
+        model,
+        optimizer,
+        state={"schedule": schedule},
+        start_step=start_step,
+        start_batch=start_batch,
+    )
 
     def train_step(samples) -> None:
         (loss := loss_of(model, samples, run.current_step)).backward()

@@ -230,7 +230,7 @@ def built(request):
 
 def test_the_run_begins_at_the_step_that_megatron_has_loaded(built, monkeypatch):
     chunks, optimizer, scheduler = built
-    assert pretrain.loaded_step(scheduler, 16) == 0
+    assert pretrain.loaded_start(scheduler, 16) == (0, 0)
     scheduler.step(16 * 7)
     monkeypatch.setattr("spareline.Run.__init__", begin := Mock())
     monkeypatch.setattr(MegatronRun, "adapter", Mock(), raising=False)
@@ -242,10 +242,13 @@ def test_the_run_begins_at_the_step_that_megatron_has_loaded(built, monkeypatch)
     args = SimpleNamespace(global_batch_size=16)
     loaded = SimpleNamespace(get_train_state=lambda: state, get_args=lambda: args)
     monkeypatch.setattr(pretrain, "_globals", lambda: loaded)
-    assert pretrain.loaded_step(scheduler, 16) == 20
+    assert pretrain.loaded_start(scheduler, 16) == (20, 20)
     args.global_batch_size = 32
-    with pytest.raises(BadInputError, match="start_step=20, and shift the dataset by -320"):
-        pretrain.loaded_step(scheduler, 32)
+    MegatronRun(chunks, optimizer, scheduler, increment=32)
+    assert [begin.call_args.kwargs[it] for it in ("start_step", "start_batch")] == [20, 10]
+    args.global_batch_size = 48
+    with pytest.raises(BadInputError, match="start_step=20, and shift the dataset by -640"):
+        pretrain.loaded_start(scheduler, 48)
 
 
 def test_an_option_of_megatrons_own_loop_is_refused_unless_the_script_obeys_it(built, monkeypatch):

@@ -37,6 +37,22 @@ def test_it_goes_on_with_the_next_step_and_batch_and_so_does_a_run_from_its_stor
     assert_ends_as_plain(cluster, 35)
 
 
+def test_the_place_in_the_data_may_be_another_batch_than_the_steps(cluster: Cluster):
+    launch(cluster, "ramped", 25)
+    assert_ends_as_plain(cluster, 25)
+
+
+def test_a_stream_goes_on_from_loaded_states_which_its_run_then_keeps(cluster: Cluster):
+    launch(cluster, "loaded", 22)  # That is too soon for a resume point.
+    assert_ends_as_plain(cluster, 22)
+    store, cluster.dir = cluster.dir / "store", cluster.out / "next"
+    launch(cluster, "unloaded", 95, f"--from-store {store}")
+    cluster.until("a step had committed", cluster.commits)
+    cluster.black_out()
+    launch(cluster, "unloaded", 95, f"--from-store {store}")
+    assert_ends_as_plain(cluster, 95)
+
+
 def test_a_new_schedule_does_not_count_the_loaded_steps_twice(cluster: Cluster):
     launch(cluster, "loader", 25)
     cluster.finish()
@@ -60,7 +76,13 @@ def test_a_blackout_before_any_checkpoint_replays_from_the_same_place(cluster: C
 
 @pytest.mark.parametrize(
     ("source", "steps", "cause"),
-    [("shuffled", 30, "inside an epoch"), ("loader", START, f"has already had {START}")],
+    [
+        ("shuffled", 30, "inside an epoch"),
+        ("loader", START, f"has already had {START}"),
+        ("short", 30, "beyond the end of the data"),
+        ("used-up", 30, "have read all of its epochs"),
+        ("misloaded", 30, "cannot go on from its start: KeyError('next')"),
+    ],
 )
 def test_a_start_that_cannot_go_on_is_refused(cluster: Cluster, source, steps, cause):
     launch(cluster, source, steps)

@@ -71,10 +71,12 @@ def launch(cluster: Cluster, case: str, spares: int = 0, flags: str = "") -> Non
     cluster.launch(f"{options} --checkpoint-every 5", SCRIPT, cluster.out, *case.split())
 
 
-def torchrun(cluster: Cluster, processes: int, arguments: str, steps: int = 0) -> None:
+def torchrun(
+    cluster: Cluster, processes: int, arguments: str, steps: int = 0, script: Path = SCRIPT
+) -> None:
     command = [Path(sys.executable).with_name("torchrun"), "--standalone", "--local-addr=127.0.0.1"]
     done = subprocess.run(
-        [*command, f"--nproc-per-node={processes}", SCRIPT, cluster.out, *arguments.split()],
+        [*command, f"--nproc-per-node={processes}", script, cluster.out, *arguments.split()],
         env=os.environ | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"},
         capture_output=True,
         text=True,
@@ -333,9 +335,7 @@ def deepseek() -> Trainer.Config:
         ("checkpointer", TorchCheckpointingManager.Config()),
         ("checkpointer.enable_first_step_checkpoint", True),
         ("checkpointer.exclude_from_loading", ["dataloader"]),
-        ("checkpointer.initial_load_model_only", False),
         ("checkpointer.last_save_model_only", False),
-        ("checkpointer.load_step", 500),
         ("checkpointer.purge_exempt", object()),
         ("comm.backend", "fake"),
         ("create_seed_checkpoint", True),

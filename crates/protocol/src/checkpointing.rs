@@ -299,6 +299,11 @@ impl Manifest {
         batches
     }
 
+    /// How far the run had come in its data at `step`.
+    pub fn data_position(&self) -> DataPosition {
+        DataPosition { next_batches: self.next_batches(), used_batches: self.used_batches.clone() }
+    }
+
     /// The [`updates`](Self::updates). If the manifest lacks them, they follow from the rewinds in
     /// the run's record. `None` if that does not have every rewind of the step log.
     pub fn count_updates(&self, record: Option<&RunRecord>) -> Option<u64> {
@@ -325,6 +330,17 @@ pub struct DataPosition {
     pub next_batches: Vec<u64>,
     /// See [`Manifest::used_batches`].
     pub used_batches: Vec<Vec<u64>>,
+}
+
+/// What a trainer needs beside a checkpoint's state, to go on from that without Spareline.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunProgress {
+    /// See [`Manifest::updates`].
+    pub updates: u64,
+    /// The run's [`seed`](crate::RunSpec::seed).
+    pub seed: u64,
+    /// Where the data goes on.
+    pub data: DataPosition,
 }
 
 /// Marks a store as the one that a run uses, from before the run's first checkpoint.

@@ -25,10 +25,7 @@ pub fn read_origin(
             Some(rewind) => (runtime.block_on(store.record(*run))?)
                 .and_then(|record| record.position_after(rewind).cloned())
                 .with_context(|| format!("its run.json lacks the rewind of step {rewind}"))?,
-            None => DataPosition {
-                next_batches: manifest.next_batches(),
-                used_batches: manifest.used_batches.clone(),
-            },
+            None => manifest.data_position(),
         };
         for shard in manifest.shards.iter().filter(|shard| wanted(shard)) {
             each(shard, runtime.block_on(store.download(*run, shard, &RateLimit::unlimited()))?)?;

@@ -167,6 +167,8 @@ class ResumePoints:
         self.sizes = SizeHistory()
         self._complete: dict[int, bytes] = {}
         self._arriving: dict[int, bytes] = {}
+        #: From `Stream.start`. Unlike the others they are no cache: no shard is read before them.
+        self._origins: dict[int, bytes] = {}
 
     def first_batch(self, group: int) -> int:
         return self.continuation.first_batches[group] if self.continuation else 0
@@ -189,6 +191,12 @@ class ResumePoints:
 
     def of(self, group: int) -> ResumePoint | None:
         return ResumePoint.decode(self._complete.get(group, b""))
+
+    def origin(self, group: int) -> ResumePoint | None:
+        return ResumePoint.decode(self._origins.get(group, b""))
+
+    def put_origin(self, group: int, point: ResumePoint) -> None:
+        self._origins[group] = point.encode()
 
     def encoded(self, group: int) -> bytes:
         return self._complete.get(group, b"")
@@ -228,11 +236,11 @@ class ResumePoints:
         }
 
     def install(self, saved: Mapping[str, Memory]) -> None:
-        self._complete, self._arriving = {}, {}
+        self._complete, self._arriving, self._origins = {}, {}, {}
         for name, data in saved.items():
             if name.startswith(_PREFIX):
                 kind, group = name.split(".")[-2:]
                 self._by_kind()[kind][int(group)] = data.tobytes()
 
     def _by_kind(self) -> dict[str, dict[int, bytes]]:
-        return {"complete": self._complete, "arriving": self._arriving}
+        return {"complete": self._complete, "arriving": self._arriving, "origin": self._origins}

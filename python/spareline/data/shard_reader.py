@@ -14,7 +14,7 @@ from spareline.data.hugging_face import unshared_positions
 from spareline.data.private import PrivateBatches
 from spareline.data.resume_points import ResumePoint, load_state, save_state
 from spareline.data.source import EndOfStream
-from spareline.data.stream import OpenLoader, Stream, StreamShard
+from spareline.data.stream import OpenLoader, Stream, StreamShard, stateful_part
 from spareline.data.workers import workers_die_with_parent
 from spareline.errors import refusal
 
@@ -33,17 +33,20 @@ class ShardReader:
         *,
         counts_draws: bool = False,
         keeps_places: bool = False,
+        origin: ResumePoint | None = None,
     ) -> None:
         """Begins at `start`: by its state if it has one, or else by reading up to it.
 
-        A probe has neither option, because the logs of existing runs have facts about its batches.
+        An `origin` takes the place of its epoch's beginning, and of all that came before.
+        A probe has no option, because the logs of existing runs have facts about its batches.
         """
-        self._stream = stream
+        self._stream, self._origin = stream, origin
         self._counts_draws = counts_draws if start is None else start.draws is not None
         self._keeps_places = keeps_places if start is None else start.keeps_places
-        self.shard = shard if start is None else replace(shard, epoch=start.epoch)
+        first = start or origin
+        self.shard = shard if first is None else replace(shard, epoch=first.epoch)
         #: The number of the batch that `read` gives next.
-        self.batch = 0 if start is None else start.batch
+        self.batch = 0 if first is None else first.batch
         #: The microbatches at the end of the stream that were too few for a batch.
         self.left_over = 0
         self._loader: OpenLoader | None = None
@@ -89,7 +92,7 @@ class ShardReader:
                 if len(microbatches) == 1:
                     self._batch_epoch = self.shard.epoch
         except EndOfStream:
-            if self.batch == 0:
+            if self.batch == 0 and self._origin is None:
                 raise refusal(
                     f"shard {self.shard.index} of {self.shard.count} has only {len(microbatches)} "
                     f"batches, and a step takes {count}",
@@ -143,10 +146,21 @@ class ShardReader:
             return False
         return found == point.checksum
 
+    def state(self) -> Any:
+        """The loader's own `state_dict`, from which it would give the batch that comes next."""
+        assert self._loader is not None
+        return stateful_part(self._loader.batches).state_dict()
+
     def close(self) -> None:
         loader, self._loader, self._iterator = self._loader, None, iter(())
         if loader is not None and hasattr(loader.batches, "close"):
             loader.batches.close()
+
+    @property
+    def _first_state(self) -> bytes:
+        """What the loader must load to be at the beginning of the present epoch."""
+        origin = self._origin
+        return origin.state if origin is not None and origin.epoch == self.shard.epoch else b""
 
     def _new_draws(self) -> Draws:
         return Draws(self.shard, are_counted=self._counts_draws and self.shard.has_distinct_seeds)
@@ -177,7 +191,8 @@ class ShardReader:
         shard, epochs, used = self.shard, self._stream.epochs, self._loader
         if self._offset == 0 and self._since is not None:
             return self._open(None)  # The dataset can be read only once.
-        if self._offset <= (shard.index if self.has_all_shards else 0):
+        is_empty = self._offset <= (shard.index if self.has_all_shards else 0)
+        if is_empty and not self._first_state:
             raise refusal(
                 f"shard {shard.index} of {shard.count} has no batch in epoch {shard.epoch}",
                 "give every data-parallel rank of every group at least one batch, and build a new "
@@ -202,6 +217,8 @@ class ShardReader:
             if start is not None and start.state and self._loader.stateful is not None:
                 self._loader.stateful.load_state_dict(load_state(start.state))
                 self._offset = start.offset
+            elif state := self._first_state:
+                stateful_part(self._loader.batches).load_state_dict(load_state(state))
             self._iterator = iter(self._loader.batches)
         if start is not None and (start.draws is None or self._offset):
             self._draws.counts = start.draws

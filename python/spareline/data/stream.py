@@ -78,6 +78,9 @@ class Stream:
             `{0: 2, 1000: 4}`.
         together: How many consecutive micro-batches stay with one group when a batch is shared out,
             as those of one run of a pipeline schedule must.
+        start: For a run that goes on from a checkpoint of the script's own, a function from a
+            `StreamShard` to the epoch in which that shard's loader was saved, and its `state_dict`.
+            A new run begins there, and keeps these states in its own checkpoints.
     """
 
     def __init__(
@@ -87,6 +90,7 @@ class Stream:
         epochs: int | None = None,
         microbatches: int | Mapping[int, int] | None = None,
         together: int = 1,
+        start: Callable[[StreamShard], tuple[int, Any]] | None = None,
     ) -> None:
         counts = [] if microbatches is None else [it for _, it in Sizes.of(microbatches).changes]
         numbers = {"epochs": epochs, "microbatches": min(counts, default=1), "together": together}
@@ -102,7 +106,12 @@ class Stream:
             source = DataLoader(source, batch_size=None)
         if not (is_streaming_loader(source) or callable(source)):
             raise refusal(f"Spareline cannot split a {type(source).__name__}", USE_A_FACTORY)
-        self.source = source
+        if start is not None and isinstance(source, DataLoader):
+            raise refusal(
+                "the stream has a start, but Spareline would split it in a way of its own",
+                USE_A_FACTORY,
+            )
+        self.source, self.start = source, start
         self.epochs = epochs
         self.uncopied: list[object] = []
         #: Is called for each batch that a loader yields.
@@ -135,7 +144,7 @@ class Stream:
                 "the loader has in_order=False, so its batches cannot be read again in that order",
                 "leave in_order at True",
             )
-        stateful = None if _has_lossy_shuffle(loader) else _stateful_part(loader)
+        stateful = None if _has_lossy_shuffle(loader) else stateful_part(loader)
         return OpenLoader(loader, stateful, has_all_shards)
 
     def lasting(self, used: OpenLoader) -> object:
@@ -262,7 +271,7 @@ def _deep_copy(dataset: object, uncopied: Iterable[object]) -> Any:
         ) from error
 
 
-def _stateful_part(loader: object) -> Any:
+def stateful_part(loader: object) -> Any:
     if _is_stateful(loader):
         return loader
     # With workers, a plain DataLoader does not advance the dataset in this process.

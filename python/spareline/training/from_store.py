@@ -65,8 +65,9 @@ def check_stream_goes_on(earlier_updates: int, step: int) -> None:
     """A stream has no batch for this step. Only reading it shows that its epochs are over."""
     if earlier_updates and step == earlier_updates + 1:
         raise refusal(
-            "--from-store continues the stream, but the earlier run has read all of its epochs",
-            f"count that run's epochs too; {OR_WEIGHTS_ONLY}",
+            f"the run goes on in the stream after {earlier_updates} earlier steps, but those have "
+            "read all of its epochs",
+            f"count their epochs too; {OR_WEIGHTS_ONLY} if the run is --from-store",
             halts_run=True,
         )
 

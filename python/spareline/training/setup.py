@@ -40,6 +40,7 @@ class Setup:
     health_check: Callable[[], object] | None = None
     context_parallel: "DataParallel | None" = None
     start_step: int = 0
+    start_batch: int | None = None
 
     @property
     def rank(self) -> int:

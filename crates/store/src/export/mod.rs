@@ -2,6 +2,7 @@
 
 mod drafts;
 mod files;
+mod readers;
 mod tensor;
 
 use std::{
@@ -18,16 +19,19 @@ use serde::Deserialize;
 
 use self::{
     files::Files,
+    readers::Readers,
     tensor::{FLOATS, Tensor},
 };
 use crate::{Piece, pieces};
 
 const OPTIMIZER: &str = "optimizer.";
+const OF_OPTIMIZER: &str = "spareline.optimizer[";
 const PRIVATE: &str = "spareline.";
 /// A JSON object with what is no tensor. A large one is itself a tensor, which the second key names.
 const VALUES_KEYS: [&str; 2] = ["spareline.values", "spareline.values_tensor"];
 /// It describes the script, and is no state.
 const SETUP: &str = "spareline.setup.record";
+const NOTES_KEY: &str = "spareline.notes";
 const MODEL_KEY: &str = "spareline.export";
 /// Where an export has all [`Model::names`].
 const NAMES_KEY: &str = "state_dict_names";
@@ -71,6 +75,9 @@ pub struct Export {
     /// The entries that are no tensors, each as JSON. They go into the file's metadata.
     values: BTreeMap<String, String>,
     names: BTreeMap<String, Vec<String>>,
+    readers: Readers,
+    /// Those of all ranks' optimizers, each as JSON. The stages of a pipeline have different ones.
+    param_groups: BTreeSet<String>,
     omissions: Omissions,
 }
 
@@ -95,8 +102,8 @@ impl Export {
     pub fn begin(path: &Path, options: ExportOptions) -> io::Result<Self> {
         assert!(options.dtype.is_none_or(|it| FLOATS.contains(&it)), "only floats are converted");
         let files = Files::begin(path, options.file_bytes_max)?;
-        let (tensors, values, names, omissions) = Default::default();
-        Ok(Self { options, files, tensors, values, names, omissions })
+        let (tensors, values, names, readers, param_groups, omissions) = Default::default();
+        Ok(Self { options, files, tensors, values, names, readers, param_groups, omissions })
     }
 
     /// Adds the pieces of one shard. If several shards have the same piece, the first is used.
@@ -158,6 +165,9 @@ impl Export {
             }
         }
         for (name, value) in values.iter().flatten().filter(|(name, _)| *name != SETUP) {
+            if is_everything && name.starts_with(OF_OPTIMIZER) && name.ends_with("].param_groups") {
+                self.param_groups.insert((*value).into());
+            }
             if !is_everything {
                 let lost = extra_state_of_module(name).filter(|_| !names.contains(name.as_str()));
                 self.omissions.extra_state.extend(lost.map(Into::into));
@@ -166,6 +176,11 @@ impl Export {
             {
                 self.omissions.others.insert(name.clone());
             }
+        }
+        if let Some(setup) = values.as_ref().and_then(|it| it.get(SETUP)).filter(|_| is_everything)
+        {
+            let notes = members(metadata.get(NOTES_KEY).map_or("{}", String::as_str))?;
+            self.readers.add(&notes, &members(setup)?, &names);
         }
         self.names.extend(model.names);
         self.omissions.unsaved.extend(model.lacking);
@@ -210,6 +225,13 @@ impl Export {
         }
         if !self.names.is_empty() {
             self.values.insert(NAMES_KEY.into(), serde_json::to_string(&self.names)?);
+        }
+        let lists = [
+            ("data_readers", self.readers.list()),
+            ("param_groups", Vec::from_iter(self.param_groups)),
+        ];
+        for (key, items) in lists.into_iter().filter(|(_, items)| !items.is_empty()) {
+            self.values.insert(key.into(), format!("[{}]", items.join(",")));
         }
         self.files.finish(&self.tensors, &self.values, metadata)?;
         Ok(self.tensors.len())

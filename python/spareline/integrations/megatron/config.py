@@ -103,20 +103,26 @@ def check_balanced(config: Any, together: int) -> None:
         )
 
 
-def checked_optimizers(optimizer: Any) -> list[Any]:
-    """Those that are chained in it."""
+def chained_in(optimizer: Any) -> list[Any]:
     if not isinstance(optimizer, MegatronOptimizer):
         raise refusal(
             f"the optimizer is a {type(optimizer).__name__}", "build it by get_megatron_optimizer"
         )
-    chained = optimizer.chained_optimizers if type(optimizer) is ChainedOptimizer else [optimizer]
+    return (
+        list(optimizer.chained_optimizers) if type(optimizer) is ChainedOptimizer else [optimizer]
+    )
+
+
+def checked_optimizers(optimizer: Any) -> list[Any]:
+    """Those that are chained in it."""
+    chained = chained_in(optimizer)
     for each in chained:
         _check(each.config, _OF_OPTIMIZER)
         if isinstance(each, ChainedOptimizer) or each.config.optimizer not in ("adam", "sgd"):
             _refuse(each.config, "optimizer", "only Adam and SGD are supported")
         if each.config.clip_grad != chained[0].config.clip_grad:
             _refuse(each.config, "clip_grad", "another optimizer of the chain has another")
-    return list(chained)
+    return chained
 
 
 def _check(config: Any, reasons: Mapping[str, str]) -> None:

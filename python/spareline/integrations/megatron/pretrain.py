@@ -1,9 +1,11 @@
 """What Megatron's `pretrain()` knows and its loop would have done: the step, and the options."""
 
 import sys
-from collections.abc import Collection
+from collections.abc import Collection, Sized
 from types import ModuleType
 from typing import Any
+
+from torch.utils.data import DataLoader
 
 from spareline.errors import refusal
 
@@ -32,7 +34,7 @@ _OF_LOOP = {
 
 def check_options(handled: Collection[str]) -> None:
     """Refuses an option that would have no effect. The script obeys the `handled` ones itself."""
-    args = getattr(_globals(), "_GLOBAL_ARGS", None)
+    args = _args()
     for name, instead in _OF_LOOP.items():
         if (value := getattr(args, name, None)) and name not in handled:
             raise refusal(
@@ -41,8 +43,8 @@ def check_options(handled: Collection[str]) -> None:
             )
 
 
-def loaded_step(scheduler: Any, increment: int | None) -> int:
-    """How many steps the checkpoint had that the script has loaded. 0 after `--finetune`."""
+def loaded_start(scheduler: Any, increment: int | None) -> tuple[int, int]:
+    """The step and the next batch of the checkpoint that the script has loaded, or zeros."""
     variables = _globals()
     if variables and (state := variables.get_train_state()) and state.iteration:
         step, samples = state.iteration, state.consumed_train_samples
@@ -50,14 +52,41 @@ def loaded_step(scheduler: Any, increment: int | None) -> int:
     elif increment:
         step, samples, size = scheduler.num_steps // increment, scheduler.num_steps, increment
     else:
-        return 0
-    if samples != step * size:
+        return 0, 0
+    if samples % size:
         raise refusal(
             f"the loaded checkpoint has trained on {samples} samples, but {step} steps of the "
             f"present global batch have {step * size}, so the data would go on in the wrong place",
             f"pass start_step={step}, and shift the dataset by {samples - step * size} samples",
         )
-    return int(step)
+    return int(step), int(samples // size)
+
+
+def check_samples_left(source: object, first_batch: int) -> None:
+    """Megatron's sampler reads a dataset once, unless it is "cyclic". A `Run` would begin anew."""
+    if not isinstance(source, DataLoader) or not isinstance(source.dataset, Sized):
+        return
+    samples = first_batch * (global_batch_size() or 0)
+    if samples >= len(source.dataset) and getattr(_args(), "dataloader_type", None) == "single":
+        raise refusal(
+            f"the loaded checkpoint has trained on {samples} samples, but the dataset has only "
+            f"{len(source.dataset)}",
+            "give the run the dataset that the checkpoint was trained on",
+        )
+
+
+def global_batch_size() -> int | None:
+    return getattr(_args(), "global_batch_size", None)
+
+
+def set_progress(step: int, samples: int) -> None:
+    """Where `save_checkpoint` and Megatron's own loop look for it."""
+    if (variables := _globals()) and (state := variables.get_train_state()):
+        state.iteration, state.consumed_train_samples = step, samples
+
+
+def _args() -> Any:
+    return getattr(_globals(), "_GLOBAL_ARGS", None)
 
 
 def _globals() -> ModuleType | None:

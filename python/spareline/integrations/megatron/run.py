@@ -19,7 +19,7 @@ from spareline.integrations.hooks import replaced
 from spareline.integrations.megatron.buckets import EarlyBuckets
 from spareline.integrations.megatron.config import check_balanced, check_model, checked_optimizers
 from spareline.integrations.megatron.experts import ExpertBiases, reset_shared_experts
-from spareline.integrations.megatron.pretrain import check_options, loaded_step
+from spareline.integrations.megatron.pretrain import check_options, check_samples_left, loaded_start
 from spareline.integrations.megatron.weights import Weights
 from spareline.parallel import replica_group
 from spareline.state.schedules import Seekable
@@ -47,7 +47,7 @@ class MegatronRun(Run):
         state: As for `Run`.
         on_step: As for `Run`. Megatron's weights are not up to date in it, but `masters` are.
         start_step: As for `Run`. By default it is the step of the Megatron checkpoint that the
-            script has loaded, if any.
+            script has loaded, if any, and `start_batch` follows from its consumed samples.
         handled_options: Options of Megatron's own loop, such as `"eval_iters"`, that the script
             obeys itself. Any other is refused, since it would have no effect.
         options: `Run`'s other arguments, except for `clip_norm` and the parallel groups.
@@ -95,6 +95,14 @@ class MegatronRun(Run):
             if on_step is not None:
                 on_step(commit)
 
+        if start_step is None:
+            start_step, first_batch = loaded_start(scheduler, increment)
+            # A stored run may have logged another step, with which its data must begin.
+            if first_batch != start_step:
+                options.setdefault("start_batch", first_batch)
+        else:
+            first_batch = 0
+        self._first_batch = first_batch
         super().__init__(
             self.masters,
             self._weights.optimizers,
@@ -104,7 +112,7 @@ class MegatronRun(Run):
             },
             clip_norm=max(optimizers[0].config.clip_grad, 0) or None,
             on_step=after_update,
-            start_step=loaded_step(scheduler, increment) if start_step is None else start_step,
+            start_step=start_step,
             data_parallel=parallel_state.get_data_parallel_group(),
             context_parallel=parallel_state.get_context_parallel_group(),
             **{"partial_updates": on_step is None, **options},
@@ -231,6 +239,7 @@ class MegatronRun(Run):
         if (group := replica_group.current()) is not None and group.slot.is_balanced:
             together = source.together if isinstance(source, Stream) else 1
             check_balanced(self._chunks[0].config, together)
+        check_samples_left(source, self._first_batch)
         super().train(step_fn, source, **length)
         self.gather_weights()
 

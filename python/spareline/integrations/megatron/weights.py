@@ -32,7 +32,7 @@ class Weights:
         self._sources: list[Tensor] = []
         optimizers = [each for each in optimizers if each.optimizer is not None]
         self.optimizers: list[Optimizer] = [each.optimizer for each in optimizers]
-        held = {weight: (old, flat) for it in optimizers for weight, old, flat in _masters_in(it)}
+        held = {weight: (old, flat) for it in optimizers for weight, old, flat in masters_in(it)}
         for chunk in chunks:
             for tensor, place in places_in(unwrap_model(chunk)).items():
                 if tensor in held:
@@ -93,7 +93,7 @@ class Weights:
                 timer.reset()
 
 
-def _masters_in(optimizer: Any) -> Iterator[tuple[Tensor, Tensor, range | None]]:
+def masters_in(optimizer: Any) -> Iterator[tuple[Tensor, Tensor, range | None]]:
     """Each weight that it updates, with its master, and the range of it that the master has."""
     if isinstance(optimizer, DistributedOptimizer):
         weights = optimizer.model_float16_groups + optimizer.model_fp32_groups

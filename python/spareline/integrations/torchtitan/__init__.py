@@ -1,5 +1,6 @@
 """Runs torchtitan's trainer and recipes under Spareline. See docs/TORCHTITAN.md."""
 
+from spareline.integrations.torchtitan.moving_out import write_checkpoint, write_hugging_face
 from spareline.integrations.torchtitan.trainer import SparelineTrainer, main, with_spareline
 
-__all__ = ["SparelineTrainer", "main", "with_spareline"]
+__all__ = ["SparelineTrainer", "main", "with_spareline", "write_checkpoint", "write_hugging_face"]

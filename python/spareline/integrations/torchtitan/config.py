@@ -125,7 +125,7 @@ def for_one_group(config: Trainer.Config, groups: int, run_seed: int) -> None:
         if not checkpointer.load_only:
             _log.warning(
                 "Spareline's checkpoints replace those of checkpointer.interval, so torchtitan "
-                "only loads the initial weights and exports the final ones"
+                "only loads the first checkpoint and exports the final weights"
             )
         checkpointer.keep_latest_k, checkpointer.async_mode = 0, "disabled"
 
@@ -191,12 +191,13 @@ def _unsupported_in_checkpointer(checkpointer: Any) -> Iterator[tuple[str, str, 
             "the final weights are exported through CheckpointManager",
             "use CheckpointManager.Config",
         )
-    if checkpointer.exclude_from_loading:
+    begins_whole = checkpointer.load_step > 0 or not checkpointer.initial_load_model_only
+    if checkpointer.exclude_from_loading and not begins_whole:
         yield (
             "checkpointer.exclude_from_loading",
             "a run resumes with all of its state",
-            "leave it empty; change the schedule with --new-settings, or start a new run with "
-            "checkpointer.initial_load_path or --from-store",
+            "change the schedule with --new-settings; to leave states out of the checkpoint that a "
+            "new run begins with, also set load_step or initial_load_model_only=False",
         )
     if checkpointer.enable_first_step_checkpoint and not checkpointer.load_only:
         yield (
@@ -210,21 +211,9 @@ def _unsupported_in_checkpointer(checkpointer: Any) -> Iterator[tuple[str, str, 
             "it would not keep any of Spareline's checkpoints",
             "set it to None, and set the run's pin_checkpoint_every_steps",
         )
-    if checkpointer.load_step > 0:
-        yield (
-            "checkpointer.load_step",
-            "a run resumes from Spareline's own checkpoints",
-            "give that step's folder as checkpointer.initial_load_path, to start from its weights",
-        )
-    if checkpointer.initial_load_path and not checkpointer.initial_load_model_only:
-        yield (
-            "checkpointer.initial_load_model_only=False",
-            "a new run takes only the weights from a torchtitan checkpoint",
-            "set it to True",
-        )
     if not (checkpointer.last_save_model_only or checkpointer.load_only):
         yield (
             "checkpointer.last_save_model_only=False",
             "the optimizer and the data positions are saved in Spareline's own checkpoints",
-            "set it to True",
+            "set it to True, and convert those with `python -m spareline.convert torchtitan`",
         )

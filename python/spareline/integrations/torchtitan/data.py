@@ -5,9 +5,10 @@ torchtitan builds one loader for a fixed data-parallel rank. Here the rank in th
 """
 
 import time
-from collections.abc import Iterator
-from contextlib import suppress
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator
+from contextlib import closing, suppress
+from dataclasses import dataclass, replace
+from functools import cache
 from typing import Any
 
 from torchtitan.components.data.loader import BaseDataLoader, DataloaderExhaustedError
@@ -18,6 +19,8 @@ from spareline.data.stream import Stream, StreamShard
 
 #: One rank's microbatches for one step.
 StepData = list[TrainingMicrobatch]
+#: Overwrites the state of new loaders with that of a checkpoint.
+Load = Callable[[dict[str, Any]], None]
 
 
 class GroupLoaders(Configurable):  # type: ignore[misc]
@@ -37,10 +40,16 @@ class GroupLoaders(Configurable):  # type: ignore[misc]
         self.data_parallel = (dp_rank, dp_world_size)
         self._loading_s: list[float] = []
 
-    def stream(self, microbatches: int, together: int = 1) -> Stream:
-        """A loader that runs out ends the run, as it does in plain torchtitan."""
+    def stream(self, microbatches: int, together: int = 1, load: Load | None = None) -> Stream:
+        """A loader that runs out ends the run, as it does in plain torchtitan.
+
+        With `load`, the loaders go on from a checkpoint.
+        """
         epochs = None if getattr(self._config, "repeat", False) else 1
-        return Stream(self._open, epochs=epochs, microbatches=microbatches, together=together)
+        start = None if load is None else self._start_from(load)
+        return Stream(
+            self._open, epochs=epochs, microbatches=microbatches, together=together, start=start
+        )
 
     def take_loading_times(self) -> list[float]:
         """The seconds that each microbatch has taken since the last call."""
@@ -50,6 +59,21 @@ class GroupLoaders(Configurable):  # type: ignore[misc]
 
     def close(self) -> None:
         """The run closes the loaders that it has opened."""
+
+    def _start_from(self, load: Load) -> Callable[[StreamShard], tuple[int, Any]]:
+        """A checkpoint has all loaders' states in one, which is read once for all groups."""
+        rank, ranks = self.data_parallel
+
+        @cache
+        def states(first: StreamShard) -> dict[int, Any]:
+            new = {}
+            for index in range(rank, first.count, ranks):
+                with closing(self._open(replace(first, index=index))) as loader:
+                    new[index] = loader.state_dict()
+            load(merged := {key: it for state in new.values() for key, it in state.items()})
+            return {index: {key: merged[key] for key in state} for index, state in new.items()}
+
+        return lambda shard: (0, states(replace(shard, index=rank))[shard.index])
 
     def _open(self, shard: StreamShard) -> "_TimedLoader":
         place = {"dp_rank": shard.index, "dp_world_size": shard.count}

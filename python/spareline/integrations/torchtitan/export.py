@@ -11,7 +11,7 @@ from spareline.errors import refusal
 from spareline.integrations.files import sync
 
 #: The file in an export that has the id of its run.
-_OWNER = "spareline-run"
+OWNER = "spareline-run"
 
 
 class Export:
@@ -26,7 +26,7 @@ class Export:
         """Refuses to take the place of anything but an earlier export of this run."""
         target = _of_step(self._folder, step)
         try:
-            is_taken = bool(filesystem.listdir(target)) and _owner(target) != self._run_id
+            is_taken = bool(filesystem.listdir(target)) and owner_of(target) != self._run_id
         except FileNotFoundError:
             return
         if is_taken:
@@ -49,7 +49,7 @@ class Export:
         dist.barrier()
         if is_first:
             filesystem.rmtree(draft if is_remote else drafts)
-            with fsspec.open(filesystem.join(draft, _OWNER), "w", expand=False) as file:
+            with fsspec.open(filesystem.join(draft, OWNER), "w", expand=False) as file:
                 file.write(self._run_id)
         dist.barrier()
         folder, self._checkpointer.folder = self._checkpointer.folder, drafts
@@ -62,9 +62,9 @@ class Export:
         dist.barrier()
         if is_first and not is_remote:
             self.check(step)
-            if _owner(draft) != self._run_id:
+            if owner_of(draft) != self._run_id:
                 raise FileNotFoundError(f"a later attempt has removed {draft} while it was written")
-            if _owner(target) == self._run_id:
+            if owner_of(target) == self._run_id:
                 os.rename(target, os.path.join(drafts, "replaced"))
             os.rename(draft, target)  # This fails if another run has been faster.
             sync(target)
@@ -76,9 +76,9 @@ def _of_step(folder: str, step: int) -> str:
     return str(filesystem.join(folder, f"step-{step}"))
 
 
-def _owner(export: str) -> str | None:
+def owner_of(export: str) -> str | None:
     try:
-        with fsspec.open(filesystem.join(export, _OWNER), "r", expand=False) as file:
+        with fsspec.open(filesystem.join(export, OWNER), "r", expand=False) as file:
             return str(file.read())
     except FileNotFoundError:
         return None

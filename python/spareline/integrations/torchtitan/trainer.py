@@ -10,6 +10,7 @@ import logging
 from collections.abc import Iterable
 from copy import deepcopy
 from dataclasses import dataclass, fields
+from functools import partial
 from typing import Any
 
 import torch
@@ -26,9 +27,9 @@ from torchtitan.trainer import Trainer
 from spareline import Commit, Run, init_process_group
 from spareline.errors import refusal
 from spareline.integrations.hooks import overrides
-from spareline.integrations.torchtitan import bypassed
+from spareline.integrations.torchtitan import bypassed, moving_in
 from spareline.integrations.torchtitan import config as settings
-from spareline.integrations.torchtitan.data import GroupLoaders, StepData
+from spareline.integrations.torchtitan.data import GroupLoaders, Load, StepData
 from spareline.integrations.torchtitan.experts import LoadBalancing, aux_loss_metrics
 from spareline.integrations.torchtitan.export import Export
 from spareline.integrations.torchtitan.reporting import Reporter, without_writers
@@ -118,7 +119,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             bypassed.check(self)
             self._balancing = LoadBalancing(engine)
             self._export = self._plan_export()
-            self._load_initial_weights()
+            load_loaders = self._load_checkpoint()
             _create_muon_state(engine.optim.optimizers)
             self._schedule = Schedule(engine.optim.lr_schedulers)
             self.run = Run(
@@ -130,11 +131,15 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
                 partial_updates=not overrides(self, SparelineTrainer, "on_step"),
                 exchange=self.config.exchange,
                 data_parallel=self.dataloader.data_parallel,
+                start_step=self._progress["step"],
+                start_batch=0,
             )
             self.run.adapter.sums_gradients()
             is_logging_rank = self._is_first_of_stage and engine.pp_has_last_stage
             self._reporter = Reporter(self, self.run, self._recipe, is_logging_rank=is_logging_rank)
-            stream = self.dataloader.stream(self._microbatches, self.num_pp_microbatches)
+            stream = self.dataloader.stream(
+                self._microbatches, self.num_pp_microbatches, load_loaders
+            )
             self.run.train(self.compute_step, stream, steps=self.config.training.steps)
             self._count_steps(self._progress["step"])
             self._export_final_weights()
@@ -217,26 +222,21 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             dist.all_reduce(values, operation, mesh.get_group())
         return values
 
-    def _load_initial_weights(self) -> None:
-        """Every host loads them. If the run is past step 0, its state then replaces them."""
+    def _load_checkpoint(self) -> Load | None:
+        """Every host loads it. If the run is past step 0, its state then replaces that."""
         if self.config.checkpointer is None:
-            return
-        checkpointer = self.engine.checkpointer
-        if self.config.checkpointer.load_step == -1 and checkpointer._find_load_step() > 0:
-            raise refusal(
-                f"{checkpointer.folder} has checkpoints from which plain torchtitan would resume, "
-                "but a new run takes only the weights from a torchtitan checkpoint",
-                "choose another checkpointer.folder, and give one step's folder as "
-                "checkpointer.initial_load_path",
-            )
-        self.engine.load_checkpoint()
+            return None
+        engine, context = self.engine, self.engine.parallelism_context
+        folder = moving_in.load(engine, _run_id())
+        # torchtitan keeps one rank's count of the tokens.
+        tokens = engine.ntokens_seen * context.cp * context.dp_shard * self._groups
+        self._progress.update(step=engine.num_completed_steps, tokens_seen=tokens)
+        return None if folder is None else partial(moving_in.read_loader_states, folder)
 
     def _plan_export(self) -> Export | None:
         if self.config.checkpointer is None or self.config.checkpointer.load_only:
             return None
-        group = replica_group.current()
-        assert group is not None
-        export = Export(self.engine.checkpointer, f"{group.slot.run:016x}")
+        export = Export(self.engine.checkpointer, _run_id())
         export.check(self.config.training.steps)
         return export
 
@@ -245,9 +245,16 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             self._export.write(self._progress["step"])
 
 
+def _run_id() -> str:
+    group = replica_group.current()
+    assert group is not None
+    return f"{group.slot.run:016x}"
+
+
 def _create_muon_state(optimizers: Iterable[Any]) -> None:
     """`DistMuon` creates it only in its first step, which is in the warm-up pass and is undone."""
     for optimizer in optimizers:
         if isinstance(optimizer, DistMuon):
             for parameter in (p for group in optimizer.param_groups for p in group["params"]):
-                optimizer.state[parameter]["momentum_buffer"] = torch.zeros_like(parameter)
+                if "momentum_buffer" not in (state := optimizer.state[parameter]):
+                    state["momentum_buffer"] = torch.zeros_like(parameter)

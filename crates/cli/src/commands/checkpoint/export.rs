@@ -1,4 +1,7 @@
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{
+    collections::{BTreeSet, HashMap},
+    path::PathBuf,
+};
 
 use anyhow::Context;
 use futures_util::{StreamExt, stream};
@@ -32,7 +35,7 @@ pub struct Args {
     /// This checkpoint, not the newest
     #[arg(long, value_name = "N")]
     step: Option<u64>,
-    /// Include the optimizer's state, and the entries of the script's `state`
+    /// Include the optimizer's state, the entries of the script's `state`, and the place in the data
     #[arg(long)]
     optimizer: bool,
     /// If the ranks' copies of a parameter differ, take the lowest rank's
@@ -73,6 +76,8 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     })?;
     let locator = args.location.search().await?;
     let found = locator.pick(args.step, "--run")?;
+    let progress =
+        if args.optimizer { args.location.progress(&locator, found).await? } else { None };
 
     // Dropping the export deletes what it has written.
     let export = tokio::select! {
@@ -109,8 +114,11 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let (run, step) = (found.run.to_string(), found.step.to_string());
     // Loaders of PyTorch models look for `format`.
     let metadata = [("format", "pt"), ("spareline.run", &run), ("spareline.step", &step)];
-    let metadata = metadata.map(|(key, value)| (key.to_owned(), value.to_owned()));
-    let count = export.finish(&metadata.into()).with_context(|| format!("cannot write {out}"))?;
+    let mut metadata = HashMap::from(metadata.map(|(key, it)| (key.to_owned(), it.to_owned())));
+    if let Some(progress) = progress {
+        metadata.insert("run_progress".into(), serde_json::to_string(&progress)?);
+    }
+    let count = export.finish(&metadata).with_context(|| format!("cannot write {out}"))?;
     eprintln!("wrote step {step} of run {run} to {out} (tensors: {count})");
     Ok(Exit::Success)
 }

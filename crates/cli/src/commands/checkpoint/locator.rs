@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use spareline_coordinator::status::{Condition, Detail};
 use spareline_net::Network;
-use spareline_protocol::{HostId, Manifest, Origin, Refusal, RunId, Shard, Step};
+use spareline_protocol::{HostId, Manifest, Origin, Refusal, RunId, RunProgress, Shard, Step};
 use spareline_store::{RateLimit, Store, StoreError, fetch_remote};
 use tokio::{sync::OnceCell, time::timeout};
 
@@ -59,6 +59,8 @@ pub struct Found {
     pub step: Step,
     /// How many updates the model has had. Only the store knows.
     pub updates: Option<u64>,
+    /// The same count, with the place in the data. See [`Location::progress`] for a live run.
+    progress: Option<RunProgress>,
     pub ranks: u32,
     pub on_disks: bool,
     pub in_store: bool,
@@ -106,6 +108,18 @@ impl Location {
         };
         locator.keep_run(self.run.as_deref());
         Ok(locator)
+    }
+
+    /// How far the run had come at a checkpoint that [`Self::search`] has found.
+    pub async fn progress(
+        &self,
+        locator: &Locator,
+        found: &Found,
+    ) -> anyhow::Result<Option<RunProgress>> {
+        Ok(match locator.network {
+            Some(_) => self.cluster.client()?.progress(found.step).await?,
+            None => found.progress.clone(),
+        })
     }
 
     async fn search_run(&self) -> anyhow::Result<Locator> {
@@ -164,6 +178,13 @@ impl Locator {
                         is_diverged: record.as_ref().is_some_and(|it| it.is_diverged(&manifest)),
                         is_lost: record.as_ref().is_some_and(|it| it.is_lost(&manifest)),
                         updates: manifest.count_updates(record.as_ref()),
+                        progress: manifest.count_updates(record.as_ref()).map(|updates| {
+                            RunProgress {
+                                updates,
+                                seed: manifest.seed,
+                                data: manifest.data_position(),
+                            }
+                        }),
                         run,
                         run_name: manifest.run_name,
                         origin: manifest.origin,
@@ -230,6 +251,7 @@ impl Locator {
             origin: None,
             step: checkpoint.step,
             updates: None,
+            progress: None,
             ranks: status.hosts_per_group,
             on_disks: checkpoint.on_disks,
             in_store: checkpoint.in_store,

@@ -1,6 +1,6 @@
 //! What the store must know of the log, beyond the manifests.
 
-use spareline_protocol::{DataPosition, LogId, RunRecord, Step};
+use spareline_protocol::{DataPosition, LogId, RunProgress, RunRecord, Step};
 
 use super::RunState;
 
@@ -15,6 +15,15 @@ impl RunState {
             log_id: Some(log_id),
             ..RunRecord::new(self.run(), &self.spec)
         }
+    }
+
+    /// What the manifest of this step's checkpoint says, or will say. `None` without a checkpoint.
+    pub fn progress(&self, step: Step) -> Option<RunProgress> {
+        self.catalog.get(step).map(|_| RunProgress {
+            updates: self.updates_after(step),
+            seed: self.spec.seed,
+            data: self.data_position(step),
+        })
     }
 
     fn data_position(&self, step: Step) -> DataPosition {

@@ -9,7 +9,9 @@ use std::{
 use rand::seq::SliceRandom;
 use spareline_coordinator_core::run_state::Catalog;
 use spareline_net::{Connection, DialError, Network, Purpose};
-use spareline_protocol::{Command, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind};
+use spareline_protocol::{
+    Command, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind, RunProgress, Step,
+};
 use spareline_store::Store;
 use tokio::{
     sync::{Mutex, mpsc},
@@ -168,6 +170,14 @@ impl Client {
     pub async fn catalog(&self) -> Result<Catalog, Error> {
         match self.ask_leader(AdminRequest::Catalog).await? {
             Reply::Catalog(catalog) => Ok(catalog),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// How far the run had come at the checkpoint of this step. `None` if it has no such checkpoint.
+    pub async fn progress(&self, step: Step) -> Result<Option<RunProgress>, Error> {
+        match self.ask_leader(AdminRequest::Progress(step)).await? {
+            Reply::Progress(progress) => Ok(progress),
             _ => Err(unexpected()),
         }
     }

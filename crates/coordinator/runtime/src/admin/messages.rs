@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::run_state::{Catalog, SkippedBatch};
 use spareline_protocol::{
-    ConfigFile, GroupId, IssuedCommand, LogId, PlanEvent, Refusal, RefusalKind, RunId, RunSpec,
-    Step, Takes,
+    ConfigFile, GroupId, IssuedCommand, LogId, PlanEvent, Refusal, RefusalKind, RunId, RunProgress,
+    RunSpec, Step, Takes,
 };
 
 use crate::status::{Detail, Status};
@@ -105,6 +105,8 @@ pub(crate) enum AdminRequest {
     EndNews {
         after: u64,
     },
+    /// How far the run had come at this checkpoint.
+    Progress(Step),
 }
 
 /// What `spareline init` has the coordinators do in the store.
@@ -131,6 +133,7 @@ pub(crate) enum Reply {
     Refused(Refusal),
     /// Only the leader can answer, and this coordinator could not confirm that it leads.
     NotLeader,
+    Progress(Option<RunProgress>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::{
 
 use spareline_consensus::Gated;
 use spareline_coordinator_core::{machine::CommandId, run_state::RunState};
-use spareline_protocol::{IssuedCommand, Refusal, RefusalKind};
+use spareline_protocol::{IssuedCommand, Refusal, RefusalKind, Step};
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{admin::messages::Reply, status::Detail};
@@ -28,6 +28,7 @@ pub enum Question {
     Status(Detail),
     Log,
     Catalog,
+    Progress(Step),
 }
 
 #[derive(Default)]

@@ -65,6 +65,9 @@ impl Driver {
                 drop(asker.send(log_reply(run_state)));
             }
             AdminRequest::Catalog => self.admin_handler.waiting.push((Question::Catalog, asker)),
+            AdminRequest::Progress(step) => {
+                self.admin_handler.waiting.push((Question::Progress(step), asker))
+            }
             AdminRequest::Command(_) if self.term_led().is_none() => {
                 drop(asker.send(Reply::NotLeader))
             }
@@ -162,7 +165,10 @@ impl Driver {
                 }
                 (Question::Log, Some(_)) => log_reply(run_state),
                 (Question::Catalog, Some(run_state)) => Reply::Catalog(run_state.catalog().clone()),
-                (Question::Log | Question::Catalog, None) => Reply::NotLeader,
+                (Question::Progress(step), Some(it)) => Reply::Progress(it.progress(step)),
+                (Question::Log | Question::Catalog | Question::Progress(_), None) => {
+                    Reply::NotLeader
+                }
             });
         }
     }

@@ -1,0 +1,112 @@
+"""Begins a run at the checkpoint from which plain torchtitan would begin.
+
+torchtitan's checkpointer loads all but the data loaders' states, in every new process. Those states
+become the start of the run's stream, and only the hosts that build step 0 read them.
+"""
+
+import warnings
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
+from torch import nn
+from torchtitan.tools import filesystem
+from torchtitan.training_engine import TrainingEngine
+
+from spareline.errors import refusal
+from spareline.integrations.hooks import replaced
+from spareline.integrations.torchtitan.export import owner_of
+
+_LOADER = "dataloader"
+_BESIDE_THE_MODEL = ("optimizer.", "lr_scheduler.", "dataloader.", "train_state.", "ema.")
+
+
+def load(engine: TrainingEngine, run_id: str) -> str | None:
+    """Returns the checkpoint's folder, if the data loaders are to go on from it too."""
+    checkpointer = engine.checkpointer
+    find_step, load_states = checkpointer._find_load_step, checkpointer._load_checkpoint
+    with_loaders = None
+
+    def find_step_before_the_run() -> int:
+        """What is converted from this run may go into the folder while new processes start."""
+        step: int = find_step()
+        while step > 0 and owner_of(checkpointer._create_checkpoint_id(step)) == run_id:
+            step = find_step(max_step=step - 1)
+        return step
+
+    def load_all_but_loaders(states: dict[str, Any], folder: str, **formats: bool) -> None:
+        nonlocal with_loaders
+        with_loaders = folder if _LOADER in states else None
+        if states.keys() - {"model"}:
+            _check_checkpoint(folder, engine.model_config)
+        with _naming_the_cause(folder):
+            load_states({k: it for k, it in states.items() if k != _LOADER}, folder, **formats)
+
+    with (
+        replaced(checkpointer, "_find_load_step", find_step_before_the_run),
+        replaced(checkpointer, "_load_checkpoint", load_all_but_loaders),
+    ):
+        engine.load_checkpoint()
+    # torchtitan schedules by the recipe's rates and not the checkpoint's. `Schedule` reads these.
+    for scheduler in engine.optim.lr_schedulers:
+        for group, rate in zip(scheduler.optimizer.param_groups, scheduler.base_lrs, strict=True):
+            group["initial_lr"] = rate
+    return with_loaders
+
+
+def read_loader_states(folder: str, states: dict[str, Any]) -> None:
+    """Fills what the `state_dict` of new loaders has given."""
+    with _naming_the_cause(folder):
+        _read({_LOADER: states}, folder)
+
+
+def whole_model(config: Any) -> nn.Module:
+    """Without parallelism, and without memory."""
+    with torch.device("meta"):
+        model: nn.Module = config.build()
+    return model
+
+
+def _check_checkpoint(folder: str, model_config: Any) -> None:
+    """torchtitan itself would load the first layers of a deeper model."""
+    if not filesystem.isfile(filesystem.join(folder, ".metadata")):
+        raise refusal(
+            f"{folder} has no .metadata, so it is half-written or is no checkpoint",
+            "name the folder of a step that torchtitan has finished saving",
+        )
+    if dist.get_rank() != 0:
+        return
+    planner = dcp.DefaultLoadPlanner()
+    with _naming_the_cause(folder):
+        _read({}, folder, planner)
+    assert planner.metadata is not None
+    saved = {
+        it for it in planner.metadata.state_dict_metadata if not it.startswith(_BESIDE_THE_MODEL)
+    }
+    for name in sorted(saved - whole_model(model_config).state_dict().keys()):
+        raise refusal(
+            f"{folder} has `{name}`, which the recipe's model lacks",
+            "use the recipe that has saved this checkpoint",
+        )
+
+
+def _read(state: dict[str, Any], folder: str, planner: dcp.LoadPlanner | None = None) -> None:
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "torch.distributed is disabled")
+        dcp.load(state, checkpoint_id=folder, planner=planner, no_dist=True)
+
+
+@contextmanager
+def _naming_the_cause(folder: str) -> Iterator[None]:
+    try:
+        yield
+    except dcp.CheckpointException as error:  # It has a traceback from each rank.
+        cause, _ = next(iter(error.failures.values()))
+        raise refusal(
+            f"cannot load torchtitan's checkpoint {folder}: {type(cause).__name__}: {cause}",
+            "it must be whole, and have the recipe's model and optimizer; its data loaders also "
+            "need as many data-parallel ranks as all groups have together",
+        ) from None

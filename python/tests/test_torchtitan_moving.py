@@ -1,0 +1,174 @@
+"""A run moves from plain torchtitan to Spareline and back, and trains as if it had never moved."""
+
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from signal import SIGKILL
+
+import pytest
+import torch
+from safetensors.torch import save_file
+
+import test_torchtitan
+import titan_script
+from cluster import PATIENCE_S, Cluster
+from spareline import BadInputError
+from spareline.integrations.torchtitan import write_checkpoint, write_hugging_face
+from spareline.layout import local
+from test_torchtitan import GROUPS, LOSS, build, logged, only_in_full, ranks_of, weights  # noqa: F401
+
+pytestmark = test_torchtitan.pytestmark
+
+SCRIPT = Path(__file__).with_name("titan_moving_script.py")
+ALL = list(range(GROUPS))
+#: A group sits one step out, so only the loaders' own states say where the data goes on.
+BEFORE = [ALL, ALL[1:], ALL]
+LLAMA_ROPE = {
+    "rope_type": "llama3",
+    "factor": 8.0,
+    "low_freq_factor": 1.0,
+    "high_freq_factor": 4.0,
+    "original_max_position_embeddings": 8192,
+}
+EVALUATE = """
+import json, sys, torch, transformers
+load = transformers.AutoModelForCausalLM.from_pretrained
+model, report = load(sys.argv[1], output_loading_info=True)
+assert not any(report.values()), report
+tokens = torch.tensor(json.loads(sys.argv[2]))
+print(model(tokens, labels=tokens).loss.item())
+"""
+
+
+def plain(cluster: Cluster, part: str, case: str, log: list[list[int]]) -> None:
+    (cluster.out / "log.json").write_text(json.dumps(log))
+    arguments = f"{part} {case} {len(log)}"
+    test_torchtitan.torchrun(cluster, GROUPS * ranks_of(case), arguments, len(log), SCRIPT)
+
+
+@pytest.mark.parametrize(
+    "case", ["llama none", *only_in_full("deepseek fsdp+ep", "llama fsdp+pp", "llama fsdp+tp")]
+)
+def test_a_run_moves_in_and_out_through_a_kill_and_a_blackout(cluster: Cluster, case: str):
+    shape = f"--groups {GROUPS} --hosts-per-group {ranks_of(case)} --spares 1 --checkpoint-every 5"
+    launch = shape, SCRIPT, cluster.out, "spareline", *case.split()
+    plain(cluster, "before", case, BEFORE)
+    cluster.launch(*launch)
+    cluster.train(groups=GROUPS, steps=2)
+    cluster.send(SIGKILL, cluster.holder(0))
+    cluster.train(groups=GROUPS - 1, steps=1)
+    cluster.train(groups=GROUPS, steps=2)
+
+    saved = int(cluster.command("checkpoint", "save").split()[-1])
+    cluster.command("checkpoint", "pin", str(saved))
+    export, step = cluster.out / "all.safetensors", len(BEFORE) + saved
+    cluster.command("checkpoint", "export", export, "--optimizer", "--step", str(saved))
+    convert = [sys.executable, SCRIPT, cluster.out, "convert", *case.split(), str(step)]
+    subprocess.run(convert, check=True, timeout=PATIENCE_S)
+
+    # The folder now has a later checkpoint, with which no new process may begin.
+    cluster.black_out()
+    cluster.launch(*launch)
+    cluster.train(groups=GROUPS, steps=2)
+    (cluster.out / "finish").touch()
+    cluster.finish()
+    ours = logged(cluster.out / "moving")
+    shutil.rmtree(cluster.out / "moving/tb")
+
+    log = [*BEFORE, *cluster.log()[:saved], ALL, ALL]
+    plain(cluster, "after", case, log)
+    plain(cluster, "whole", case, log)
+    after, whole = logged(cluster.out / "moving"), logged(cluster.out / "whole")
+    assert sorted(after[LOSS]) == [step + 1, step + 2]
+    assert len(ours[LOSS].keys() & range(len(BEFORE) + 1, step + 1)) >= saved - 1
+    for name in LOSS, "grad_norm", "lr/AdamW":
+        for number, values in (
+            {k: it for k, it in ours[name].items() if k <= step} | after[name]
+        ).items():
+            assert values == pytest.approx(whole[name][number] * len(values), 1e-4), (name, number)
+    final, expected = (
+        weights(cluster.out / it / f"checkpoint/step-{step + 2}") for it in ("moving", "whole")
+    )
+    assert all((final[k] - it).norm() < 1e-4 * it.norm() for k, it in expected.items())
+
+
+@pytest.fixture
+def saved(build, tmp_path) -> Path:  # noqa: F811
+    """A full checkpoint of plain torchtitan's, but for its loaders."""
+    engine = build().engine
+    engine.num_completed_steps, engine.ntokens_seen = 7, 640
+    del engine.checkpointer.states["dataloader"]
+    engine.checkpointer.folder, engine.checkpointer.interval = str(tmp_path / "saved"), 1
+    engine.save_checkpoint()
+    return tmp_path / "saved/step-7"
+
+
+def begin_from(build, saved: Path, model: str = "llama", layers: int = 2):  # noqa: F811
+    config = titan_script.recipe(saved.parents[1], model, "none", [])
+    config.model.layers = config.model.layers[:layers]
+    config.checkpointer.initial_load_path = str(saved)
+    config.checkpointer.initial_load_model_only = False
+    return test_torchtitan.until_the_first_step(build(config=config))
+
+
+def test_a_checkpoint_of_another_model_or_a_half_written_one_is_refused(build, saved):  # noqa: F811
+    assert begin_from(build, saved)._progress == {"step": 7, "tokens_seen": 640 * GROUPS}
+    with pytest.raises(BadInputError, match=r"`layers\.1\..*which the recipe's model lacks"):
+        begin_from(build, saved, layers=1)
+    with pytest.raises(BadInputError, match="which the recipe's model lacks"):
+        begin_from(build, saved, "deepseek")
+    (file := next(saved.glob("*.distcp"))).write_bytes(file.read_bytes()[:1000])
+    with pytest.raises(BadInputError, match=r"cannot load torchtitan's checkpoint .*step-7"):
+        begin_from(build, saved)
+    (saved / ".metadata").unlink()
+    with pytest.raises(BadInputError, match="half-written"):
+        begin_from(build, saved)
+
+
+def test_transformers_computes_the_loss_of_the_model_that_was_exported(build, tmp_path):  # noqa: F811
+    trainer = build()
+    config, (model,) = trainer._recipe, trainer.engine.model_parts
+    tensors = {name: local(it) for name, it in model.state_dict().items()}
+    for name in (it for it in tensors if "qkv" in it):
+        tensors[name].mul_(10)  # So that the attention's pattern matters.
+    save_file(tensors, export := tmp_path / "model.safetensors")
+    config.hf_assets_path = shutil.copytree(config.hf_assets_path, tmp_path / "assets")
+    with pytest.raises(BadInputError, match=r"has no config.json"):
+        write_hugging_face(config, export, tmp_path / "hf")
+    with pytest.raises(BadInputError, match="does not say where the run was"):
+        write_checkpoint(config, export, tmp_path / "hf")
+    with pytest.raises(BadInputError, match=r"in .*model.safetensors, but .* in the model"):
+        write_hugging_face(test_torchtitan.deepseek(), export, tmp_path / "hf")
+    assert not list(tmp_path.glob("*hf*"))
+
+    attention = config.model.layers[0].attention
+    described = {
+        "model_type": "llama",
+        "vocab_size": config.model.vocab_size,
+        "hidden_size": config.model.dim,
+        "intermediate_size": tensors["layers.0.feed_forward.w2.weight"].shape[1],
+        "num_hidden_layers": 2,
+        "num_attention_heads": attention.n_heads,
+        "rms_norm_eps": 1e-5,
+        "max_position_embeddings": 1 << 17,
+        "rope_parameters": LLAMA_ROPE | {"rope_theta": attention.rope.theta},
+    }
+    (config.hf_assets_path / "config.json").write_text(json.dumps(described))
+    write_hugging_face(config, export, tmp_path / "hf")
+    tokens = torch.randint(200, (2, 33), generator=torch.Generator().manual_seed(0))
+    batch = titan_script.TokenizedTrainingMicrobatch(
+        input=tokens[:, :-1].flatten(),
+        labels=tokens[:, 1:].flatten(),
+        positions=torch.arange(64) % 32,
+        padding_mask=torch.zeros(64, dtype=torch.bool),
+        loss_token_counts=(count := torch.tensor(64)),
+        routing_token_counts=count.view(1),
+    )
+    counts = {"global_loss_token_counts": count, "global_routing_token_counts": count.view(1)}
+    ours = trainer.engine.forward_backward(microbatch_groups=[[batch]], **counts).loss
+    # transformers needs other versions of some libraries than torchtitan does.
+    command = [sys.executable, "-E", "-c", EVALUATE, tmp_path / "hf", json.dumps(tokens.tolist())]
+    theirs = subprocess.check_output(command, timeout=PATIENCE_S)
+    assert float(theirs) == pytest.approx(ours.item(), 1e-5)
