@@ -244,6 +244,8 @@ def test_the_run_begins_at_the_step_that_megatron_has_loaded(built, monkeypatch)
     monkeypatch.setattr(pretrain, "_globals", lambda: loaded)
     assert pretrain.loaded_start(scheduler, 16) == (20, 20)
     args.global_batch_size = 32
+    monkeypatch.setattr("spareline.integrations.megatron.run.Weights", Mock())
+    monkeypatch.setattr("spareline.integrations.megatron.run.EarlyBuckets", Mock())
     MegatronRun(chunks, optimizer, scheduler, increment=32)
     assert [begin.call_args.kwargs[it] for it in ("start_step", "start_batch")] == [20, 10]
     args.global_batch_size = 48
