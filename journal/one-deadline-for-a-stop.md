@@ -46,6 +46,12 @@ So a pin's upload also goes on if it is expected to end before the kill, and the
 If the store was down during a pre-emption, every launcher exited 1, but the log took the step for confirmed because two disks had it. A next job on other machines then waited without limit for an operator.
 In a run with a store, a stop now confirms its step only if the store has it, which is also what the exit status goes by. The next job rolled back by itself and trained after 139 s.
 
+## The time of a signal comes from its host
+
+One of 1,000 simulated pre-emptions, whose signals were spread over a minute, lost its last step. We first blamed the scheduler, which kept moving signalled workers between ranks.
+The cause was that the leader took the time of a signal from the start of the host's session. A move gives a host another relay and so a new session. The host then seemed to stay for three heartbeats, was chosen
+as a replacement, and put its own kill 30 s into the future. The run was held after the last copy of a rank had died. An election had the same effect. Each hello now says how long ago the signal came.
+
 ## What stays
 
 - Second tries are made only in a stop. While the run trained, a hung mount still delayed a checkpoint's arrival in the store to 137 s.

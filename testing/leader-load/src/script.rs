@@ -116,6 +116,7 @@ impl Script {
             lane_version: self.lane_version,
             assigned: self.slot.map(|slot| (slot, self.group_version)),
             report: self.report(turn.now),
+            leaving_for: <_>::default(),
             job: None,
         })));
     }

@@ -79,3 +79,9 @@ fn races_that_only_seeds_have_shown() {
 fn full_disks_give_up_a_stored_checkpoint_as_soon_as_a_newer_one_is_complete() {
     assert_eq!(campaign(6_900_000_800_198..6_900_000_800_199, 1).failures, []);
 }
+
+/// Signals come over a minute, and the first kills make the signalled hosts change their relays.
+#[test]
+fn a_host_that_dials_again_does_not_put_off_its_kill() {
+    assert_eq!(campaign(6_900_000_800_891..6_900_000_800_892, 1).failures, []);
+}

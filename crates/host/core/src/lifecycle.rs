@@ -1,5 +1,7 @@
 //! Whether the host is still part of the run.
 
+use std::time::Duration;
+
 use spareline_protocol::{Ending, FinalState, Now};
 
 #[derive(Debug, Default)]
@@ -16,7 +18,7 @@ enum Stage {
 #[derive(Debug, Default)]
 pub struct Lifecycle {
     stage: Stage,
-    wants_to_leave: bool,
+    asked_to_leave_at: Option<Now>,
     /// When the process is to end so that another can start, and why.
     restart: Option<(Now, String)>,
     /// The state that the leader says the run has stopped with.
@@ -33,12 +35,17 @@ impl Lifecycle {
     }
 
     pub fn wants_to_leave(&self) -> bool {
-        self.wants_to_leave
+        self.asked_to_leave_at.is_some()
+    }
+
+    /// The time since the process was first asked to stop, or zero.
+    pub fn leaving_for(&self, now: Now) -> Duration {
+        now.saturating_sub(self.asked_to_leave_at.unwrap_or(now))
     }
 
     /// The process was asked to stop. It keeps working until the leader has replaced it.
-    pub fn request_leave(&mut self) {
-        self.wants_to_leave = true;
+    pub fn request_leave(&mut self, now: Now) {
+        self.asked_to_leave_at.get_or_insert(now);
     }
 
     /// The process is to end at this time, whatever its trainer is doing then.
@@ -53,7 +60,7 @@ impl Lifecycle {
 
     /// No leader is there to release the host, so a host that wants to leave releases itself.
     pub fn on_leader_missing(&mut self) {
-        if self.wants_to_leave && self.is_running() {
+        if self.wants_to_leave() && self.is_running() {
             self.stage = Stage::Finishing(Ending::Drained);
         }
     }
@@ -91,7 +98,7 @@ mod tests {
         let mut lifecycle = Lifecycle::default();
         lifecycle.on_leader_missing();
         assert_eq!(lifecycle.end(), None);
-        lifecycle.request_leave();
+        lifecycle.request_leave(Now::ZERO);
         assert!(lifecycle.is_running());
         lifecycle.on_leader_missing();
         assert_eq!(lifecycle.end(), Some(Ending::Drained));
@@ -100,7 +107,7 @@ mod tests {
     #[test]
     fn a_host_ends_once_and_for_the_reason_that_the_leader_gave() {
         let mut lifecycle = Lifecycle::default();
-        lifecycle.request_leave();
+        lifecycle.request_leave(Now::ZERO);
         lifecycle.finish(Ending::Stopped(Step(9)));
         lifecycle.on_leader_missing();
         assert_eq!(lifecycle.end(), Some(Ending::Stopped(Step(9))));

@@ -124,6 +124,7 @@ fn only_a_process_that_has_followed_the_run_is_sent_the_steps_that_it_missed() {
             lane_version: 0,
             assigned: None,
             report: Report::default(),
+            leaving_for: <_>::default(),
             job: None,
         }));
         cluster.leader.on_request(&cluster.run_state, LinkId(8), Incarnation(24), hello);

@@ -81,6 +81,7 @@ fn hello(last_seen: LastSeen, is_new_process: bool) -> Event {
         last_step: None,
     };
     let hello = Hello {
+        leaving_for: <_>::default(),
         job: None,
         identity,
         last_seen,

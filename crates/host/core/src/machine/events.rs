@@ -85,7 +85,7 @@ impl Host {
                 }
                 self.stored_sums.on_disk_event(now, &self.view, event, out)
             }
-            Event::Leave => self.lifecycle.request_leave(),
+            Event::Leave => self.lifecycle.request_leave(now),
             Event::Diagnosis(it) => self.control.send(Request::Diagnosis(it), out),
             Event::UpdateFailed(step, why) => {
                 self.control.send(Request::UpdateFailed(step, why), out)

@@ -46,6 +46,7 @@ impl Host {
             lane_version: self.view.lane().version,
             assigned: self.view.held_slot(),
             report: self.report(now),
+            leaving_for: self.lifecycle.leaving_for(now),
             job: self.view.spec().is_none().then(|| HostJob {
                 age: self.config.job.age + now,
                 script: self.config.job.script.clone(),

@@ -41,7 +41,7 @@ pub struct Session {
     pub(crate) assigned_at: Now,
     /// When it last reported that it hears the leader.
     pub(crate) hearing_at: Now,
-    /// When it last reported that it does not want to leave.
+    /// The last time at which it is known not to have wanted to leave.
     pub(crate) staying_at: Now,
     /// When the host last failed, and for how many steps it is quarantined from then on.
     pub(crate) quarantine: (Now, u32),

@@ -47,6 +47,8 @@ pub(crate) struct HostTable {
     pub sent_groups: Vec<u64>,
     /// The hosts that may know of a keeper for their sums, some of them twice.
     pub may_have_keeper: Vec<HostId>,
+    /// When this leader took office.
+    pub(super) began_at: Now,
     /// When the hosts of the previous leader have had their time to say hello.
     awaited_until: Now,
     pub timing: TimingStats,
@@ -84,6 +86,7 @@ impl HostTable {
                 .map(|it| run_state.assignments().group_version(it))
                 .collect(),
             may_have_keeper: Vec::new(),
+            began_at: now,
             awaited_until: heard_at,
             timing: TimingStats::new(now, run_state.spec(), run_state.timings()),
             built: BuiltModels::default(),
@@ -183,6 +186,7 @@ impl HostTable {
         let assignment = known.map(|(_, version)| (record.role, version));
         let session = &mut self.sessions[host.index()];
         *session = Session {
+            staying_at: now.saturating_sub(hello.leaving_for),
             link: Some(link),
             number: hello.session,
             relayed: hello.relayed,

@@ -307,10 +307,11 @@ impl<'a> View<'a> {
 
     /// Whether the host is being drained, or has asked to leave. Its own request counts only after
     /// three heartbeats. If a scheduler is stopping the whole job, the other hosts have asked by
-    /// then too.
+    /// then too, and a new leader has heard them.
     pub(crate) fn is_leaving(&self, host: HostId) -> bool {
         let session = self.session(host);
-        let is_settled = || self.now > session.staying_at + self.run_state.spec().heartbeat() * 3;
+        let asked_at = session.staying_at.max(self.hosts.began_at);
+        let is_settled = || self.now > asked_at + self.run_state.spec().heartbeat() * 3;
         session.report.leaving && is_settled() || self.run_state.assignments().host(host).draining
     }
 

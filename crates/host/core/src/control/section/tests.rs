@@ -41,6 +41,7 @@ fn hello(process: u64, name: &str, session: u64) -> Request {
         lane_version: 0,
         assigned: None,
         report: computing(0),
+        leaving_for: <_>::default(),
         job: None,
     }))
 }
