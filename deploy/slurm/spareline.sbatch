@@ -133,6 +133,10 @@ machine() {
     # With topology.conf this reads spine.leaf.node, and the leaf switch is the failure domain.
     local path=${SLURM_TOPOLOGY_ADDR:-$SLURMD_NODENAME}
     local switches=${path%."$SLURMD_NODENAME"}
+    # The switches between the top one and the leaf are the zone, as `pod3` in core.pod3.leaf.node.
+    if [[ $switches != "$SLURMD_NODENAME" && $switches =~ ^[^.]*\.(.+)\.[^.]*$ ]]; then
+        export SPARELINE_ZONE=${SPARELINE_ZONE-$(cut -d. -f1-4 <<<"${BASH_REMATCH[1]}" | tr . /)}
+    fi
     exec spareline launch --machine "$SLURMD_NODENAME" --domain "${switches##*.}" \
         --dir "$local_dir/$SLURMD_NODENAME" --record "$run_dir" "$@"
 }

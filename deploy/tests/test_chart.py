@@ -1,6 +1,11 @@
 """What the chart's values render to, and which of them are refused."""
 
+import runpy
+import subprocess
+import sys
 import tomllib
+from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import yaml
@@ -23,6 +28,22 @@ def test_two_runs_share_no_object_and_select_only_their_own_pods():
     selectors = [it[key] for it in specs for key in ("selector", "podSelector") if key in it]
     runs = {it.get("matchLabels", it)["app.kubernetes.io/instance"] for it in selectors}
     assert runs == {"one"}
+
+
+def test_a_pod_gets_its_domain_and_its_zone_from_its_nodes_labels(tmp_path, monkeypatch):
+    values = {"hosts": {"domainLabel": "a/rack", "zoneLabels": ["a/site", "a/pod"]}}
+    pod = render(values)["StatefulSet/spareline-host"]["spec"]["template"]["spec"]
+    node = {"metadata": {"labels": {"a/rack": "r7", "a/site": "west", "a/pod": "pod3"}}}
+    monkeypatch.setitem(sys.modules, "api", SimpleNamespace(call=lambda *_: node))
+    reader, host = (
+        [it.replace("/tmp/", f"{tmp_path}/") for it in pod[kind][0]["command"]]
+        for kind in ("initContainers", "containers")
+    )
+    monkeypatch.setattr(sys, "argv", reader[1:])
+    runpy.run_path(CHART / "scripts" / Path(reader[1]).name)
+    host = [it.replace("exec spareline", "exec printenv") for it in host]
+    found = subprocess.check_output([*host, "SPARELINE_DOMAIN", "SPARELINE_ZONE"], text=True)
+    assert found.split() == ["r7", "west/pod3"]
 
 
 def test_the_runs_settings_keep_their_types():

@@ -22,6 +22,7 @@ EVERY_OPTION = {
         "gpus": 8,
         "rdma": {"rdma/hca": 1},
         "domainLabel": "example.com/rack",
+        "zoneLabels": ["example.com/site", "example.com/pod"],
         "storage": {"className": "nvme"},
         "nodeSelector": {"pool": "gpu"},
         "tolerations": [{"key": "gpu", "operator": "Exists"}],

@@ -124,6 +124,19 @@ def test_a_run_that_is_moved_to_another_file_system_keeps_its_local_folders(job,
         assert len(list(local.iterdir())) == 2
 
 
+@pytest.mark.parametrize(
+    ("variables", "zone"),
+    [
+        ({"SLURM_TOPOLOGY_ADDR": "spine.leaf.n0"}, ""),
+        ({"SLURM_TOPOLOGY_ADDR": "core.west.pod3.leaf.n0"}, "west/pod3"),
+        ({"SLURM_TOPOLOGY_ADDR": "core.pod3.leaf.n0", "SPARELINE_ZONE": "mine"}, "mine"),
+    ],
+)
+def test_the_switches_above_a_leaf_are_the_zone(job, tmp_path, variables: dict, zone: str):
+    assert job(f'echo "$SPARELINE_ZONE" > zone; {HOST} --steps 3', **variables) == 0
+    assert (tmp_path / "run/zone").read_text().strip() == zone
+
+
 def test_a_job_that_cannot_start_does_not_inherit_the_last_ones_success(job):
     assert job(f"{HOST} --steps 5") == 0
     assert job("exit 1") == 1

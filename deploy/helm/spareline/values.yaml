@@ -59,6 +59,8 @@ hosts:
   rdma: {}
   # The node label that names a failure domain, such as a rack. Without it each node is a domain.
   domainLabel: ""
+  # The node labels that name a zone, from the outside in, such as a site and then a pod.
+  zoneLabels: []
   resources:
     requests: {cpu: "1", memory: 1Gi}
     limits: {memory: 4Gi}

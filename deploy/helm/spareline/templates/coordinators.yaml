@@ -47,13 +47,15 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {{- include "spareline.labels" $it | nindent 18 }}
-          {{- with .Values.hosts.domainLabel }}
+          {{- with compact (prepend (.Values.hosts.zoneLabels | default list) .Values.hosts.domainLabel) }}
           preferredDuringSchedulingIgnoredDuringExecution:
+            {{- range . }}
             - weight: 100
               podAffinityTerm:
                 topologyKey: {{ quote . }}
                 labelSelector:
                   matchLabels: {{- include "spareline.labels" $it | nindent 20 }}
+            {{- end }}
           {{- end }}
       containers:
         - name: coordinator

@@ -1,5 +1,6 @@
 {{- $it := list . "host" }}
 {{- $values := .Values.hosts }}
+{{- $labels := compact (prepend ($values.zoneLabels | default list) $values.domainLabel) }}
 {{- $perPod := max 1 $values.gpus }}
 {{- $slots := mul .Values.run.groups (.Values.run.hosts_per_group | default 1) }}
 {{- $podsWithSlots := div (add $slots $perPod -1) $perPod }}
@@ -47,18 +48,31 @@ spec:
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {{- include "spareline.labels" $it | nindent 14 }}
-      {{- with $values.domainLabel }}
+      {{- with $labels }}
       affinity:
         nodeAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             nodeSelectorTerms:
-              - matchExpressions: [{key: {{ quote . }}, operator: Exists}]
+              - matchExpressions:
+                  {{- range . }}
+                  - {key: {{ quote . }}, operator: Exists}
+                  {{- end }}
       serviceAccountName: {{ $.Release.Name }}-host
       # A pod can learn its node's labels only from the API.
       initContainers:
-        - name: domain
+        - name: labels
           image: {{ quote $.Values.image }}
-          command: [python3, /etc/spareline/scripts/domain.py, $(NODE), {{ quote . }}, /tmp/domain]
+          command:
+            - python3
+            - /etc/spareline/scripts/labels.py
+            - $(NODE)
+            - /tmp/labels
+            {{- with $values.domainLabel }}
+            - {{ print "SPARELINE_DOMAIN=" . | quote }}
+            {{- end }}
+            {{- with $values.zoneLabels }}
+            - {{ print "SPARELINE_ZONE=" (join "," .) | quote }}
+            {{- end }}
           env:
             - name: NODE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
@@ -71,8 +85,8 @@ spec:
       containers:
         - name: host
           image: {{ quote .Values.image }}
-          {{- if $values.domainLabel }}
-          command: [sh, -c, 'read -r domain < /tmp/domain && SPARELINE_DOMAIN=$domain exec spareline "$@"', sh]
+          {{- if $labels }}
+          command: [sh, -c, '. /tmp/labels && exec spareline "$@"', sh]
           {{- end }}
           args: {{ concat (list "launch" (print "--hosts=" $perPod) "--show-stderr") $values.script | toJson }}
           envFrom: {{ toJson .Values.envFrom }}
@@ -115,7 +129,7 @@ spec:
         - {name: scratch, emptyDir: {}}
         - {name: shared-memory, emptyDir: {medium: Memory}}
         {{- include "spareline.volumes" $it | nindent 8 }}
-        {{- if $values.domainLabel }}
+        {{- if $labels }}
         {{- include "spareline.apiVolumes" . | nindent 8 }}
         {{- end }}
   volumeClaimTemplates: {{- include "spareline.claims" $values.storage | nindent 4 }}
@@ -135,7 +149,7 @@ spec:
     # These ports demand credentials, and operators read checkpoints through them.
     - ports:
         - {protocol: TCP, port: 7401, endPort: 7464}
-{{- if $values.domainLabel }}
+{{- if $labels }}
 {{- $role := printf "spareline:%s:%s" .Release.Namespace .Release.Name }}
 ---
 apiVersion: v1
