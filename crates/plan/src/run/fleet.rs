@@ -39,6 +39,7 @@ impl<'a> Fleet<'a> {
                 hosts_per_block: 1,
                 assigned_slots: vec![None; spec.slot_count()],
                 spares: Vec::new(),
+                zones: Vec::new(),
                 training: spec.group_ids().collect(),
                 starting_up: false,
             },

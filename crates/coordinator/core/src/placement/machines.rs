@@ -163,6 +163,7 @@ impl<'a> Units<'a> {
             hosts_per_block: 1,
             assigned_slots: (0..).zip(self.spec.slots()).map(occupant).collect(),
             spares: (self.spec.slot_count() as u32..).zip(&self.free).map(spare).collect(),
+            zones: Vec::new(),
             training: self.hosts.training.clone(),
             starting_up: self.hosts.starting_up,
         }

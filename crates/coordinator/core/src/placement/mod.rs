@@ -5,6 +5,7 @@
 //! participating and has an open slot.
 //!
 //! Ranks that must share a machine are placed as if they were one host. See `machines`.
+//! Spares of a group's own zone go first. See `zones`.
 //!
 //! After start-up, a host is moved only to complete a broken group, and never out of a complete
 //! one. Every set of moves therefore gains a whole group, and only a new fault can undo it.
@@ -18,6 +19,7 @@ mod repack;
 mod segments;
 #[cfg(test)]
 mod tests;
+mod zones;
 
 use spareline_protocol::{HostId, Slot};
 
@@ -33,6 +35,8 @@ impl Occupancy<'_> {
         let broken = self.broken_groups();
         if broken.is_empty() {
             Vec::new()
+        } else if let Some(moves) = self.fill_in_zones(&broken) {
+            moves
         } else if self.hosts_per_block > 1 {
             let units = Units::repaired(self);
             units.moves_of_hosts(&units.occupancy().fill())
@@ -51,6 +55,9 @@ impl Occupancy<'_> {
         let Some(holder) = self.spec.has_slot(slot).then(|| self.occupant(slot)).flatten() else {
             return Vec::new();
         };
+        if let Some(moves) = self.replacements_in_zones(slot) {
+            return moves;
+        }
         let to = |host| Move { host, slot };
         if self.hosts_per_block == 1 {
             return Vec::from_iter(self.best_spare(slot).map(to));

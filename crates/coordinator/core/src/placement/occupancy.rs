@@ -18,6 +18,8 @@ pub struct Occupancy<'a> {
     pub assigned_slots: Vec<Option<Occupant>>,
     /// Live hosts without a slot that may be given one.
     pub spares: Vec<Spare>,
+    /// The zone of each host, by [`HostId`]. If this is empty, placement ignores zones.
+    pub zones: Vec<&'a str>,
     /// The participating groups, whose hosts are never moved.
     pub training: GroupSet,
     /// Whether the run is still waiting for its first hosts. Placement hints then count, and a

@@ -32,6 +32,7 @@ fn empty(spec: &RunSpec, spares: Vec<Spare>, starting_up: bool) -> Occupancy<'_>
         hosts_per_block: 1,
         assigned_slots,
         spares,
+        zones: Vec::new(),
         training: GroupSet::default(),
         starting_up,
     }
@@ -448,4 +449,80 @@ fn a_host_that_has_failed_before_gets_its_slot_at_the_start_if_the_others_asked_
         Spare { placement_hint: PlacementHint::Spare, ..spare(1, 0) },
     ];
     assert_eq!(empty(&spec, spares, true).without_unreliable_spares().fill().len(), 1);
+}
+
+fn zones_of_groups<'a>(occupancy: &Occupancy<'a>) -> Vec<BTreeSet<&'a str>> {
+    let groups = occupancy.assigned_slots.chunks(occupancy.spec.hosts_per_group as usize);
+    groups
+        .map(|it| it.iter().flatten().map(|it| occupancy.zones[it.host.index()]).collect())
+        .collect()
+}
+
+#[test]
+fn a_slot_takes_a_spare_of_its_pod_then_of_its_site_then_any() {
+    let spec = spec(2, 2, 1, true);
+    for (last, expected) in [(6, 6), (5, 5), (4, 4)] {
+        let spares = || (4..=last).map(|host| spare(host, host)).collect();
+        let zones = vec!["w/1", "w/1", "e/1", "e/1", "e/1", "w/2", "w/1"];
+        let broken = Occupancy { zones: zones.clone(), ..running(&spec, &["g0r1"], spares()) };
+        let whole = Occupancy { zones, ..running(&spec, &[], spares()) };
+        let expected = [Move { host: HostId(expected), slot: slot("g0r1") }];
+        assert_eq!(broken.fill(), expected);
+        assert_eq!(whole.replacements(slot("g0r1")), expected);
+    }
+}
+
+#[test]
+fn a_group_that_spans_zones_keeps_each_segment_in_its_domain() {
+    let spec = spec(1, 6, 2, true);
+    let spares = || vec![spare(6, 0), spare(7, 2)];
+    let zones = vec!["a", "a", "a", "a", "b", "b", "a", "b"];
+    let broken = Occupancy { zones: zones.clone(), ..running(&spec, &["g0r5"], spares()) };
+    let whole = Occupancy { zones, ..running(&spec, &[], spares()) };
+    assert_eq!(told(&broken), ["h7 g0r5"]);
+    assert_eq!(whole.replacements(slot("g0r5")), broken.fill());
+}
+
+#[test]
+fn a_group_that_has_lost_every_host_stays_in_its_zone_or_moves_whole() {
+    let spec = spec(2, 2, 1, true);
+    for (zones, expected) in [(["a", "a", "w", "w"], "w"), (["a", "w", "e", "e"], "e")] {
+        let spares = (4..8).map(|host| spare(host, host)).collect();
+        let mut occupancy = running(&spec, &["g0r0", "g0r1"], spares);
+        occupancy.zones = [["w", "w", "e", "e"], zones].concat();
+        settle(&mut occupancy);
+        assert_eq!(zones_of_groups(&occupancy)[0], [expected].into());
+    }
+}
+
+proptest! {
+    /// Each pod has hosts for two groups and a half, and they arrive in any order.
+    #[test]
+    fn no_group_spans_zones_at_the_start(
+        order in Just(Vec::from_iter(0..30u32)).prop_shuffle(),
+        segment in 1..=2u32,
+        block in 1..=2u32,
+    ) {
+        let spec = spec(6, 4, segment.max(block), true);
+        let mut occupancy = Occupancy { hosts_per_block: block, ..empty(&spec, Vec::new(), true) };
+        occupancy.zones = (0..30).map(|host| ["a", "b", "c"][host / 10]).collect();
+        for host in order {
+            occupancy.spares.push(Spare { machine: MachineId(host / 2), ..spare(host, host / 2) });
+            settle(&mut occupancy);
+        }
+        prop_assert_eq!(whole_groups(&occupancy), 6);
+        prop_assert!(zones_of_groups(&occupancy).iter().all(|it| it.len() == 1));
+    }
+
+    #[test]
+    fn zones_cost_no_group(zones in prop::collection::vec(0..4usize, 0..20)) {
+        let spec = spec(4, 4, 1, true);
+        let spares = (0..zones.len() as u32).map(|host| spare(host, host)).collect();
+        let mut occupancy = empty(&spec, spares, true);
+        occupancy.zones = zones.iter().map(|&it| ["", "a/1", "a/2", "b"][it]).collect();
+        settle(&mut occupancy);
+        occupancy.starting_up = false;
+        settle(&mut occupancy);
+        prop_assert_eq!(whole_groups(&occupancy), (zones.len() / 4).min(4));
+    }
 }

@@ -458,7 +458,8 @@ impl Scheduler<'_> {
         let (assigned_slots, spares) = (spec.slots().map(occupant).collect(), spares.collect());
         let training = run_state.participants().clone();
         let hosts_per_block = run_state.hosts_per_block();
-        Occupancy { spec, hosts_per_block, assigned_slots, spares, training, starting_up }
+        let zones = assignments.hosts().map(|(_, record)| record.zone.as_str()).collect();
+        Occupancy { spec, hosts_per_block, assigned_slots, spares, zones, training, starting_up }
             .without_unreliable_spares()
     }
 

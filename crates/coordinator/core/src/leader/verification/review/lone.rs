@@ -160,6 +160,7 @@ fn has_spares(view: View, group: GroupId) -> bool {
         hosts_per_block: view.run_state.hosts_per_block(),
         assigned_slots: spec.slots().map(occupant).collect(),
         spares: spares.collect(),
+        zones: Vec::new(),
         training: view.run_state.participants().clone(),
         starting_up: false,
     };

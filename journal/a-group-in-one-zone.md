@@ -1,0 +1,20 @@
+# A group in one zone
+
+**Problem.** The exchange adds up inside each zone first, and takes a group to be in one zone. But placement knew nothing above the failure domain.
+It formed groups from whichever hosts had arrived, and borrowed the spare of any pod. Every collective of such a group then crosses an uplink, and all other groups wait for it.
+
+| Option | Outcome |
+|---|---|
+| Teach each placement rule about zones | Not built. There are four rules, for the start, for borrowing, for repacking and for machine blocks, and each would need the same cases. |
+| Never let a group span zones | Not built. A group can be larger than a zone, as when the zones are small switches, and the run would then never start. |
+| **Solve the same problem for each pod, then for each site, then for the run** | Chosen. The four rules are unchanged, and see only one zone's spares and groups. |
+
+**The start.** A zone begins a group only once it has the hosts for all of it. Otherwise a pod's spare racks begin a seventh group that only another pod can finish.
+Groups span zones only after hosts have stopped arriving. We considered mixing as soon as there are hosts for every slot. But with 2% of spares and a random order of arrival, about half of the pods still lack a few hosts at that moment.
+The price is that a run whose groups must span zones starts later by the wait for further hosts.
+
+**A group that spans zones** keeps each segment in its domain. So a slot wants the zone of its segment's other hosts, and only then that of its group.
+
+**Slurm.** The top switch is common to all nodes and the leaf is the failure domain, so only the switches between them are zones. A tree of two levels gives none, and such runs keep their order of addition.
+
+We have not measured the gain, since it depends on the collectives inside a group. Property tests check that no group spans zones in any order of arrival, and that zones never cost a group.
