@@ -31,6 +31,8 @@ The checks are those of one stage, repeated. Each path's checksums are compared 
 
 ## What is left
 
+[Sparse stages](only-partners.md) have since dealt with the first two and the last of these.
+
 - Each worker still connects to every other group, and each stage waits for empty messages from all of them. Between distant sites a bucket therefore waits for four crossings where it had two, and NCCL does not overlap the stages of different buckets.
 - A large run without zones still has one stage.
 - Placement ignores zones, and the Slurm script and the chart do not set them.

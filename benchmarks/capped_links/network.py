@@ -66,11 +66,17 @@ def inside(host: str) -> list[str]:
 
 @contextmanager
 def network(
-    groups: int, ranks: int, gbit: float, groups_per_pod: int = 0, uplink_gbit: float = 0
+    groups: int,
+    ranks: int,
+    gbit: float,
+    groups_per_pod: int = 0,
+    uplink_gbit: float = 0,
+    delay_s: float = 0,
 ) -> Iterator[None]:
     """The ranks of one group also have an uncapped link, which stands for NVLink.
 
-    With `groups_per_pod`, so many consecutive groups share a bridge that has a capped uplink.
+    With `groups_per_pod`, so many consecutive groups share a bridge that has a capped uplink. Every
+    uplink but the first delays each frame by `delay_s`.
     """
     hosts = {f"g{g}r{r}": (g, r) for g in range(groups) for r in range(ranks)}
     cap = f"root tbf rate {gbit}gbit burst 512kb latency 50ms"
@@ -81,12 +87,17 @@ def network(
     for pod in pods:
         _run(
             f"ip link add name pod{pod} up type bridge",
-            f"ip link add up{pod} type veth peer name down{pod}",
+            *_cable(pod, is_long=bool(pod and delay_s)),
             f"ip link set dev up{pod} master pod{pod} up",
             f"ip link set dev down{pod} master capped up",
         )
         for end in (f"up{pod}", f"down{pod}"):
             _run(f"tc qdisc add dev {end} root tbf rate {uplink_gbit}gbit burst 512kb latency 50ms")
+    line = [sys.executable, Path(__file__).with_name("delay.py")]
+    delays = [
+        subprocess.Popen([*line, f"near{pod}", f"far{pod}", str(delay_s)])
+        for pod in (pods[1:] if delay_s else [])
+    ]
     for host, (group, rank) in hosts.items():
         switch = f"pod{group // groups_per_pod}" if pods else "capped"
         _run(f"ip netns add {host}", f"ip -n {host} link set lo up")
@@ -105,6 +116,9 @@ def network(
     try:
         yield
     finally:
+        for pod, process in enumerate(delays, 1):
+            process.kill()
+            _run(f"ip link del dev down{pod}")
         for host in hosts:
             _run(f"ip link del {host}eth0", f"ip link del {host}eth1", f"ip netns del {host}")
         for pod in pods:
@@ -116,6 +130,13 @@ def uplink_bytes(pod: int) -> int:
     """What has left the pod so far."""
     shown = subprocess.check_output(["tc", "-s", "-j", "qdisc", "show", "dev", f"up{pod}"])
     return json.loads(shown)[0]["bytes"]
+
+
+def _cable(pod: int, *, is_long: bool) -> list[str]:
+    if not is_long:
+        return [f"ip link add up{pod} type veth peer name down{pod}"]
+    ends = {f"near{pod}": f"up{pod}", f"far{pod}": f"down{pod}"}
+    return [f"ip link add {a} up type veth peer name {b}" for a, b in ends.items()]
 
 
 def _run(*commands: str) -> None:

@@ -107,6 +107,7 @@ class Run:
                 hub.wait(self.hub, first_step, "", 1, self.deadline)
             launch = [SPARELINE, "launch", "--trusted-network", f"--hosts={spec.ranks}"]
             launch += [f"--machine={self.machine}", f"--record={self.out}"]
+            launch += [f"--zone=site{spec.site_of(self.group)}"] * (spec.sites > 1)
             launcher = self._start([*launch, f"--python={sys.executable}", *command])
             while self.group == 0 and launcher.poll() is None and time.monotonic() < self.deadline:
                 if any(it["event"] == "step" for it in read(self.out, "rank*.jsonl")):

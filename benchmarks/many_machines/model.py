@@ -5,10 +5,10 @@ from statistics import fmean
 
 import torch
 
-from plain import local
 from spec import Spec
 
 # isort: split
+from plain import local
 from workload import NOISE, Model, Shape, optimizer_for, target
 
 #: The noise in one gradient is at most this, and AdamW passes on a fraction of it.

@@ -34,3 +34,4 @@ def install(record: Record) -> None:
     wrap("training.trainer:Trainer.serve", of_task)
     wrap("training.loop:Loop._join", lambda *_: "joined")
     wrap("parallel.backends:Gloo.__init__", lambda *_: "connected")
+    wrap("gradients.mesh:LazyGloo.refuse_strangers", lambda *_: "connected")

@@ -20,6 +20,9 @@ class Spec:
     groups: int = 2
     #: The workers of one group. They share a machine, and shard the model with FSDP2.
     ranks: int = 1
+    #: The groups' machines fill this many sites in turn, and spares go round. Spareline is told
+    #: their zones, and `direct` adds up within each site first.
+    sites: int = 1
     steps: int = 20
     #: The gradient of one machine.
     mib: int = 8
@@ -45,11 +48,17 @@ class Spec:
             raise ValueError(f"{system} is none of {', '.join(SYSTEMS)}")
         if spec.ranks < 1 or spec.mib % spec.ranks:
             raise ValueError("ranks must divide mib")
+        if spec.sites < 1 or spec.groups % spec.sites:
+            raise ValueError("sites must divide groups")
         if system in ("hardware", "torchft") and spec.ranks > 1:
             raise ValueError(f"{system} is run only with ranks=1")
         if system != "spareline" and (spec.kill_at or spec.slow_at):
             raise ValueError("only Spareline is run with faults")
         return spec
+
+    def site_of(self, machine: int) -> int:
+        is_spare = machine >= self.groups
+        return machine % self.sites if is_spare else machine * self.sites // self.groups
 
     @property
     def shortest_pass_s(self) -> float:

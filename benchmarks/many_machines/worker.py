@@ -20,10 +20,10 @@ from torch.nn.parallel import DistributedDataParallel
 import hardware
 import probes
 from model import sample_of, shape_of
-from plain import by_all_to_all, during_backward, local
 from spec import Record, Spec
 
 # isort: split
+from plain import by_all_to_all, by_site, during_backward, local
 from workload import LAYERS, Model, optimizer_for
 
 FOLDER = Path(sys.argv[1])
@@ -80,7 +80,9 @@ def plain(model: Model) -> None:
         options = {"gradient_as_bucket_view": True, "init_sync": False}
         trained = DistributedDataParallel(model, bucket_cap_mb=SPEC.mib / SPEC.buckets, **options)
     if SPEC.system == "direct":
-        wait = during_backward(list(model.parameters()), SPEC.buckets, by_all_to_all(lane))
+        is_flat = SPEC.sites == 1
+        average = by_all_to_all(lane) if is_flat else by_site(SPEC.groups, SPEC.sites, SPEC.ranks)
+        wait = during_backward(list(model.parameters()), SPEC.buckets, average)
     record.write("connected")
     optimizer = optimizer_for(model)
     for step in range(1, SPEC.steps + 1):

@@ -168,6 +168,7 @@ class Stage:
 @final
 class Allotment:
     hosts: int
+    is_staged: bool
     workers: list[int]
     def __new__(
         cls,
@@ -177,6 +178,8 @@ class Allotment:
         gradient_zones: Sequence[str] | None = None,
     ) -> Allotment: ...
     def stages(self, rank: int, floats: int) -> list[Stage]: ...
+    def relays(self, rank: int, lengths: Sequence[int]) -> list[Stage]: ...
+    def partners(self, rank: int) -> list[int]: ...
     def floats_max(self, room_floats: int) -> int: ...
 
 @final
@@ -192,6 +195,7 @@ class Roster:
     connected_in: int
     next_generation: int
     receivers: dict[int, int]
+    next_allotment: Allotment | None
     stripe: list[int] | None
     def __new__(
         cls,

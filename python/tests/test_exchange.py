@@ -23,10 +23,10 @@ from torch import nn
 from conftest import NEEDS_GPU
 from spareline import RestartRequired, timeouts
 from spareline._native import Allotment, BadInputError, Bytes, Done, Peer, Roster, Sum
-from spareline.gradients import bucketing, probe, transfer
+from spareline.gradients import bucketing, mesh, messages, probe, transfer
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.lane import Lane as Collectives
-from spareline.gradients.passes import NativePasses, Passes
+from spareline.gradients.passes import NativePacking, NativePasses, Passes
 from spareline.gradients.reduction import Reduction
 from spareline.gradients.rounds import Rounds
 from spareline.gradients.stream import SideStream
@@ -267,6 +267,81 @@ def test_gradients_are_added_zone_by_zone_whoever_computes_them(lane_of, shape, 
     for _ in range(2):
         lane.run_step(workers=workers)
     assert "damaged" not in caplog.text
+
+
+@pytest.fixture
+def is_large(monkeypatch) -> None:
+    """Gloo then connects only partners, as it does in a large lane."""
+    monkeypatch.setattr(mesh, "_EAGER_HOSTS_MAX", 1)
+
+
+def in_three_pods(lane_of) -> Lane:
+    lane = lane_of(9)
+    lane.zones = lane.gradient_zones = list("aaabbbccc")
+    return lane
+
+
+@pytest.mark.parametrize("kind", ["cpu", ON_GPUS[0]])
+def test_a_host_of_a_large_lane_connects_only_to_its_partners(lane_of, is_large):
+    lane = in_three_pods(lane_of)
+    lane.run_step()
+    gloo = lane.hosts[0].gradients._rounds._announced.lane._communicator._backend
+    assert sorted(gloo._peers()) == [1, 2, 3, 6]
+    # A later round of the same lane may need other partners, as a replay does.
+    lane.run_step(workers=[8, 1, 2, 3, 4, 5, 6, 7, 0])
+    lane.is_ordered = False
+    lane.run_step(fill_with_ones)
+    assert len(gloo._peers()) == 8
+
+
+@pytest.mark.parametrize("kind", ON_GPUS[1:])
+def test_nccl_is_given_messages_only_for_partners(lane_of, monkeypatch):
+    if torch.cuda.device_count() < 9:
+        pytest.skip("it needs nine GPUs")
+    post, used = messages._post, set()
+
+    def noting(group, incoming, outgoing, tag):
+        used.update((group.rank(), peer) for _, peer in incoming + outgoing)
+        return post(group, incoming, outgoing, tag)
+
+    monkeypatch.setattr(messages, "_post", noting)
+    monkeypatch.setattr(Collectives, "_launch", Mock(side_effect=AssertionError))
+    in_three_pods(lane_of).run_step()
+    assert {peer for rank, peer in used if rank == 0} == {1, 2, 3, 6}
+
+
+@pytest.mark.parametrize("kind", ["cpu"])
+def test_a_slice_goes_through_all_stages_without_a_later_one(lane_of):
+    def with_a_long_pass(host: Host) -> None:
+        def wait_for_the_first_bucket(_) -> None:
+            deadline = time.monotonic() + PATIENCE_S
+            while not host.offered:
+                assert time.monotonic() < deadline
+                time.sleep(0.01)
+
+        host.offered.clear()
+        with host.model[2].weight.register_hook(wait_for_the_first_bucket):
+            host.backward()
+
+    lane, _ = in_zones(lane_of, "two pods")
+    lane.gradient_zones = lane.zones
+    for each in (Host.backward, Host.backward, with_a_long_pass):
+        lane.run_step(each)
+
+
+@pytest.mark.parametrize("kind", ["cpu"])
+def test_a_bit_that_flips_after_the_packing_is_sent_again(lane_of, monkeypatch, caplog):
+    note_sent, flips = NativePacking.note_sent, [1]
+
+    def flipping(passes, blocks, lengths):
+        if passes._rank == 1 and flips:
+            blocks.view(torch.int32)[5].bitwise_xor_(flips.pop())
+        note_sent(passes, blocks, lengths)
+
+    monkeypatch.setattr(NativePacking, "note_sent", flipping)
+    lane, workers = in_zones(lane_of, "two pods")
+    lane.run_step(workers=workers)
+    assert "damaged" in caplog.text
 
 
 def test_a_replay_whose_blocks_do_not_fit_at_once_gives_the_same_sum(lane_of, monkeypatch):
@@ -840,11 +915,24 @@ def test_finite_gradients_that_add_up_to_infinity_give_no_sum(lane_of, kind, is_
         assert all(isinstance(done, Done.Overflowed) for done in results)
 
 
-def test_survivors_of_a_host_that_stands_still_send_the_same_gradients_again(lane_of):
+@pytest.mark.parametrize("stands_still_in", ["one stage", "two stages", "the connect"])
+def test_survivors_of_a_host_that_stands_still_send_the_same_gradients_again(
+    lane_of, stands_still_in, request
+):
     lane = lane_of(3)
-    lane.run_step()
+    if stands_still_in != "one stage":
+        request.getfixturevalue("is_large")
+        lane.zones = lane.gradient_zones = list("aab")
+    if stands_still_in == "the connect":
+        reach = mesh.Mesh.reach
+        request.getfixturevalue("monkeypatch").setattr(
+            mesh.Mesh, "reach", lambda it, ranks: it._rank == 2 or reach(it, ranks)
+        )
+    else:
+        lane.run_step()
     rosters = lane.announce()
     lane.hosts.pop()
+    lane.zones = lane.gradient_zones = None
     for rank, host in enumerate(lane.hosts):
         host.compute(lane.step, rank)
     with ThreadPoolExecutor(2) as pool:
@@ -1148,6 +1236,30 @@ def test_a_transfer_brings_the_state_and_the_sum_to_a_gpu_that_lags(ends, what_l
         monkeypatch.setattr(transfer._Concatenated, "write", late_write)
     assert bytes(run_transfer(lane, ends).total) == total
     assert bits(lane.hosts[1].last.detach()) == bits(lane.hosts[0].last.detach())
+
+
+def test_only_its_partners_send_the_state_to_a_host_of_a_staged_lane(lane_of, kind, is_large):
+    if kind == "cuda-nccl" and torch.cuda.device_count() < 9:
+        pytest.skip("it needs nine GPUs")
+    lane = in_three_pods(lane_of)
+    for host in lane.hosts[2:]:
+        host.model.load_state_dict(lane.hosts[1].model.state_dict())
+    total = bytes(lane.exchange(rosters := lane.announce())[0].total)
+
+    def work(rank: int):
+        host = lane.hosts[rank]
+        on, buffer = host.gradients._rounds._active.lane, host.gradients._buffer
+        end = transfer.Transfer(on, [0], buffer, host, allotment=rosters[0].allotment)
+        assert end._senders == [1, 2, 3, 6]
+        with torch.cuda.device(rank) if kind == "cuda-nccl" else nullcontext():
+            return end.send(host.state, 7) if rank else end.receive(host.state)
+
+    with ThreadPoolExecutor(9) as pool:
+        received, *_ = pool.map(work, range(9))
+    assert (received.expected, bytes(received.total)) == (7, total)
+    assert all(
+        map(torch.equal, *([it.cpu() for it in host.model.parameters()] for host in lane.hosts[:2]))
+    )
 
 
 @pytest.mark.parametrize("kind", ["cpu"])

@@ -9,7 +9,8 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `passes`, the arithmetic between those.
 - `norms`, by which a CPU clips the sum.
 - `checksums`, which find a bit that has flipped on the way.
-- `lane`, the communicator, and `probe`, which finds the broken path when that does not work.
+- `lane`, the collectives, on a `mesh` of connections. `messages` are those among partners only.
+- `probe`, which finds the broken path when a lane does not work.
 - `ports`, which finds the host whose port is dead or slow when an exchange is late.
 - `stream`, on which all of this runs, and `sum_buffer`, which holds the result until its commit.
 - `transfer`, which sends the state and that sum to a returning group, after the exchange.

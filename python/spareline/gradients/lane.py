@@ -8,11 +8,11 @@ launches.
 """
 
 import math
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Collection, Hashable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple, cast
 
 import torch
 import torch.distributed as dist
@@ -20,9 +20,11 @@ from torch import Tensor
 
 from spareline._native import Peer, Roster, Tunnel
 from spareline.background import in_background
+from spareline.gradients import messages
+from spareline.gradients.mesh import Mesh
 from spareline.gradients.schedule import Schedule
 from spareline.parallel.backends import Backends, with_split_sizes
-from spareline.parallel.communicator import Communicator, PeerLostError
+from spareline.parallel.communicator import PeerLostError
 from spareline.parallel.connections import identify
 from spareline.tcp_store import forget_departed, forget_store, store_of, tunnel_of
 
@@ -32,6 +34,15 @@ _OPEN_MAX = 3
 
 #: The restore, the generation and the hosts.
 _Key = tuple[int, int, str]
+
+
+class Sparse(NamedTuple):
+    """Asks for an all-to-all that involves only the ranks whose blocks are not empty."""
+
+    #: Over Gloo, hosts may launch calls with different tags in any order.
+    tag: int = 0
+    #: Another thread calls this when Gloo's work has ended.
+    on_end: Callable[[], object] = bool
 
 
 class Lane:
@@ -44,6 +55,7 @@ class Lane:
         name: The same on all hosts, and never used before.
         store_user: Names a client of the first host's store that earlier lanes have used. Without
             it the lane has a client of its own, as it needs if others may start at the same time.
+        reaches_all: If not, call `reach` before the first collective.
     """
 
     def __init__(
@@ -54,6 +66,8 @@ class Lane:
         backends: Backends,
         device: torch.device,
         store_user: Hashable = None,
+        *,
+        reaches_all: bool = True,
     ) -> None:
         self.name, self.peers, self.rank, self.size = name, peers, rank, max(len(peers), 1)
         #: What the hosts agreed on in their latest exchange, or `None` before the first.
@@ -72,9 +86,8 @@ class Lane:
         if self.size > 1:
             backends = replace(backends, own_ip=peers[rank].ip)
             gpu = device if self._is_on_gpu else None
-            self._communicator = Communicator(
-                name, peers[0], rank, self.size, backends, gpu, store_user=self._store_user
-            )
+            self._communicator = Mesh(name, peers, rank, backends, gpu, self._store_user)
+            self.reach(range(self.size * reaches_all))
 
     @classmethod
     def alone(cls, device: torch.device) -> "Lane":
@@ -96,12 +109,12 @@ class Lane:
 
     @property
     def is_connecting(self) -> bool:
-        return self._communicator is not None and self._communicator.is_connecting
+        mesh = self._communicator
+        return mesh is not None and (mesh.is_connecting or mesh.is_reaching)
 
     @property
     def is_connected(self) -> bool:
-        communicator = self._communicator
-        return communicator is None or not (communicator.is_connecting or communicator.failure)
+        return self._communicator is None or not (self.is_connecting or self._communicator.failure)
 
     @property
     def connect_quiet_s(self) -> float:
@@ -122,14 +135,27 @@ class Lane:
         may_be_nccl = self.is_on_stream or (self._may_use_nccl and not self.is_connected)
         return self.size > 1 and self.schedule is None and may_be_nccl
 
+    def reach(self, ranks: Collection[int]) -> None:
+        """Names the ranks that later calls involve. Each must name this one. It never waits."""
+        if self._communicator is not None:
+            self._communicator.reach(ranks)
+
     def wait_until_connected(self) -> None:
         if self._communicator is not None:
             with self._communicator.use():
                 pass
 
     def all_to_all(
-        self, into: Tensor, of: Tensor, expected: Sequence[int] = (), sent: Sequence[int] = ()
+        self,
+        into: Tensor,
+        of: Tensor,
+        expected: Sequence[int] = (),
+        sent: Sequence[int] = (),
+        sparse: Sparse | None = None,
     ) -> dist.Work | None:
+        """If it is `sparse`, an `of` that is too short begins again after its end."""
+        if sparse is not None:
+            return self._send_messages((into, of, expected, sent), sparse)
         arguments = with_split_sizes((into, of, list(expected), list(sent)), self.size)
         return self._launch(lambda group: group.alltoall_base, arguments, dist.AllToAllOptions())
 
@@ -196,13 +222,31 @@ class Lane:
 
     def _tunnel_of_connect(self) -> Tunnel | None:
         """NCCL's start is left to finish. The ranks that it lost would keep their GPU memory."""
-        is_under_way = self.is_connecting and self.has_met and not self._may_use_nccl
+        is_starting = self._communicator is not None and self._communicator.is_connecting
+        is_under_way = is_starting and self.has_met and not self._may_use_nccl
         return tunnel_of(self.peers[0], self._store_user) if is_under_way else None
+
+    def _send_messages(
+        self, arguments: tuple[Tensor, Tensor, Sequence[int], Sequence[int]], sparse: Sparse
+    ) -> dist.Work | None:
+        mesh = self._communicator
+        assert mesh is not None
+        mesh.wait_until_reached()
+        with mesh.use() as group:
+            sent = messages.launch(
+                group, mesh.ranks, arguments, sparse.tag, uses_nccl=mesh.uses_nccl
+            )
+        if sent is None:
+            return None
+        sent.watch(partial(mesh.abort, wait=False), sparse.on_end)
+        self._unfinished.append(work := cast(dist.Work, sent))
+        return work
 
     def _launch(
         self, method: Callable[[Any], Any], arguments: tuple[object, ...], options: Any
     ) -> dist.Work | None:
         assert self._communicator is not None
+        self._communicator.wait_until_reached()
         with self._communicator.use() as group:
             # Otherwise NCCL would run it on a stream from PyTorch's pool, at normal priority.
             options.asyncOp = not self.is_on_stream
@@ -269,7 +313,8 @@ class Lanes:
 
     def _start(self, key: _Key, peers: list[Peer], rank: int, store_user: Hashable) -> Lane:
         name = "lane/{}/{}/{}".format(*key)
-        self._open[key] = Lane(name, peers, rank, self._backends, self._device, store_user)
+        options = self._backends, self._device, store_user
+        self._open[key] = Lane(name, peers, rank, *options, reaches_all=False)
         return self._open[key]
 
     def _open_clients(self, peers: list[Peer], lane: Lane) -> None:

@@ -3,7 +3,8 @@
 `Passes` has them in PyTorch's operators, for any device, any type on the wire and any replay. It
 avoids sums in a wider type, because CUDA would first write a copy of twice the size.
 `NativePasses` serves the usual round on a CPU, with one call and one pass over memory for each
-method. Both give the same average, norm, hashes and checksums.
+method, and `NativePacking` a CPU's round in stages. All give the same average, norm, hashes and
+checksums.
 """
 
 from collections.abc import Collection, Iterator, Sequence
@@ -180,8 +181,8 @@ class Passes:
         return self._floats.new_full((), self._gradients)
 
 
-class NativePasses(Passes):
-    """For float32 on a CPU, in one stage that adds the ranks' gradients in turn, in whole slices.
+class NativePacking(Passes):
+    """For float32 on a CPU, in whole slices, if no host has several gradients.
 
     Each call of PyTorch's would also hand Python's lock to the loop's thread, and take it back.
     """
@@ -210,10 +211,28 @@ class NativePasses(Passes):
             packed = sources.pack(self._bytes_of(each), offset, self._block_bytes(each))
             hashed, self._packed = hashed + packed[0], packed[1]
             if not self.is_alone:
-                self._totals[each.number, :2] = packed[2:]
+                self._totals[each.number] = *packed[2:], 0
             into = self._floats[each.start : each.stop]
             yield each, [into], into
         self._hashes[index] = hashed % 2**64
+
+    def note_sent(self, blocks: Tensor, lengths: Sequence[int]) -> None:
+        before = self._sent.sum(keepdims=True)
+        super().note_sent(blocks, lengths)
+        # A bit that has flipped since the packing is in the blocks' checksums, but not in this one.
+        if self._packed:
+            packed, self._packed = np.array(self._packed, np.uint64), []
+            self._sent[self._rank : self._rank + 1] += packed + before - self._sent.sum()
+
+    def _bytes_of(self, of: Slice) -> np.ndarray:
+        return self._bytes[4 * of.start : 4 * of.stop]
+
+    def _block_bytes(self, of: Slice) -> int:
+        return 4 * (of.stop - of.start)
+
+
+class NativePasses(NativePacking):
+    """For one stage that adds the ranks' gradients in turn."""
 
     def note_sent(self, blocks: Tensor, lengths: Sequence[int]) -> None:
         self._sent[: len(self._packed)] += np.array(self._packed, np.uint64)
@@ -253,9 +272,6 @@ class NativePasses(Passes):
         )
         return checksums, total
 
-    def _bytes_of(self, of: Slice) -> np.ndarray:
-        return self._bytes[4 * of.start : 4 * of.stop]
-
     def _block_bytes(self, of: Slice) -> int:
         return 4 * self.stages(of.stop - of.start)[0].gathered[0]
 
@@ -275,6 +291,12 @@ def add_in_order(rows: Tensor | Sequence[Tensor], order: list[Any], device: torc
 
 def add_rows(rows: Tensor, order: Sequence[int] | None = None) -> Tensor:
     """As `add_up`, for these rows or for all."""
+    if rows.is_cpu and rows.dtype == torch.float32:
+        total, *others = (rows.numpy()[each] for each in order or range(len(rows)))
+        with np.errstate(all="ignore"):
+            for row in others:
+                total += row
+        return torch.from_numpy(total)
     if rows.is_cpu or rows.dtype != torch.float32 or len(order or rows) == 1:
         return add_up(rows.unbind() if order is None else [rows[each] for each in order])
     # One launch for any number of rows. In this kernel one thread adds each column from the first
@@ -301,6 +323,8 @@ def _add_checksums(checksums: Tensor, blocks: Tensor, lengths: Sequence[int]) ->
 
     Neighbours of one length share a launch, so a larger lane takes no more of those.
     """
+    if blocks.is_cpu:
+        return _add_checksums_on_cpu(checksums, blocks, lengths)
     rank = start = 0
     for length, run in groupby(lengths):
         end = rank + len(list(run))
@@ -311,6 +335,19 @@ def _add_checksums(checksums: Tensor, blocks: Tensor, lengths: Sequence[int]) ->
             checksums[rank : rank + ranks].add_(of_words(words))
             rank, start = rank + ranks, (start + count * length) % len(blocks)
         rank = end
+
+
+def _add_checksums_on_cpu(checksums: Tensor, blocks: Tensor, lengths: Sequence[int]) -> None:
+    ranks = np.flatnonzero(lengths)
+    if len(ranks):
+        words = blocks.view(torch.int64).numpy()
+        sizes = np.asarray(lengths)[ranks] * blocks.element_size() // words.itemsize
+        starts = (sizes.cumsum() - sizes) % len(words)
+        # Copies may be cut at different places, so this adds up pieces, and then takes differences.
+        edges = np.unique([*starts, *(starts + sizes) % len(words)])
+        sums = np.concatenate([[0], np.add.reduceat(words, edges).cumsum()])
+        first, last = edges.searchsorted(starts), edges.searchsorted(starts + sizes)
+        checksums.numpy()[ranks] += sums[last] - sums[first]
 
 
 def _total(floats: Tensor) -> Tensor:

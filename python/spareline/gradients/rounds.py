@@ -103,7 +103,9 @@ class Round:
         kind = OrderedExchange if is_ordered else BackendAllReduce
         # A cycle would leave the communicator to the garbage collector, perhaps in a forked loader.
         on_slice = partial(Round._on_slice, weakref.proxy(self))
-        self.reduction = kind(settings, lane, roster.allotment, on_slice, roster.stripe)
+        on_arrival = partial(Round._on_arrival, weakref.ref(self))
+        self.reduction = kind(settings, lane, roster.allotment, on_slice, roster.stripe, on_arrival)
+        lane.reach(self.reduction.partners)
         self._buffer, self._worker, self._host = settings.buffer, worker, host
         #: Anything but a `PeerLostError` is a fault of this process, such as lack of memory.
         self._failure: Exception | None = None
@@ -221,6 +223,11 @@ class Round:
         self._failure = self._failure or failure
         self.lane.abort(str(failure))
         self._has_news.set()
+
+    @staticmethod
+    def _on_arrival(reference: "weakref.ref[Round]") -> None:
+        if (round := reference()) is not None and round._failure is None and not round.is_finished:
+            round._worker.put(partial(round._run, round.reduction.advance))
 
     def _on_slice(self) -> None:
         if self.lane.is_on_stream:

@@ -9,6 +9,9 @@ no place in the schedule, and no snapshot. It has four parts:
 3. Those tensors, of which each sender has an equal share.
 4. The sum, shared likewise.
 
+If the lane adds up in stages, only the receivers' partners send, and a header goes only to a host's
+partners and between senders and receivers.
+
 All bytes pass through the exchange's scratch memory, so a transfer needs none of its own. A
 receiver copies them on only once their collective has succeeded. So neither the garbage of an
 aborted kernel nor a receive that Gloo finishes late can reach its state.
@@ -27,9 +30,9 @@ import torch
 from torch import Tensor
 
 from spareline import timeouts
-from spareline._native import Bytes
+from spareline._native import Allotment, Bytes
 from spareline.background import exiting, in_background
-from spareline.gradients.lane import Lane
+from spareline.gradients.lane import Lane, Sparse
 from spareline.gradients.rounds import Host
 from spareline.gradients.stream import record_event, wait_for_device
 from spareline.gradients.sum_buffer import SumBuffer
@@ -66,10 +69,19 @@ class Transfer:
         buffer: SumBuffer,
         host: Host,
         connect_limit_s: float = timeouts.LANE_CONNECT_S,
+        allotment: Allotment | None = None,
     ) -> None:
         self._lane, self._buffer, self._host = lane, buffer, host
         self._receivers = sorted(receivers)
         self._senders = [rank for rank in range(lane.size) if rank not in receivers]
+        #: The ranks with which this host exchanges a header, and itself.
+        self._partners, self._sparse = set(range(lane.size)), None
+        if allotment is not None and allotment.is_staged:
+            near = {rank for each in receivers for rank in allotment.partners(each)}
+            self._senders = [rank for rank in self._senders if rank in near] or self._senders
+            self._partners, self._sparse = {lane.rank, *allotment.partners(lane.rank)}, Sparse()
+            if lane.rank in self._senders or lane.rank in receivers:
+                self._partners.update(self._senders if lane.rank in receivers else receivers)
         self._is_connecting = True
         self._connect_limit_s = min(connect_limit_s, timeouts.TRANSFER_CONNECT_MAX_S)
 
@@ -107,16 +119,19 @@ class Transfer:
         return Received(header.digest, state_bytes, self._buffer.hand_over(is_staged=False))
 
     def _share(self, own: _Header) -> _Header:
-        """The first sender's header. Every host finds the same if the senders' states differ."""
-        size, row = self._lane.size, np.array(own, np.uint64).view(np.int64)
-        outgoing = torch.from_numpy(np.tile(row, size)).to(self._buffer.device)
+        """The first sender's header, for those who need it. The senders' states must not differ."""
+        partners, row = sorted(self._partners), np.array(own, np.uint64).view(np.int64)
+        self._lane.reach(partners)
+        outgoing = torch.from_numpy(np.tile(row, len(partners))).to(self._buffer.device)
         incoming = torch.zeros_like(outgoing)
-        self._all_to_all(incoming, outgoing, [len(row)] * size, [len(row)] * size)
-        rows = incoming.cpu().numpy().view(np.uint64).reshape(size, -1)
-        headers = [_Header(*rows[rank].tolist()) for rank in self._senders]
+        lengths = [len(row) * (rank in self._partners) for rank in range(self._lane.size)]
+        self._all_to_all(incoming, outgoing, lengths, lengths)
+        rows = incoming.cpu().numpy().view(np.uint64).reshape(len(partners), -1).tolist()
+        by_rank = {rank: _Header(*row) for rank, row in zip(partners, rows, strict=True)}
+        headers = [by_rank[rank] for rank in partners if rank not in self._receivers]
         if len({(each.digest, each.tensor_bytes) for each in headers}) > 1:
             raise PeerLostError("the senders have different states")
-        return headers[0]
+        return by_rank.get(self._senders[0], own)
 
     def _move(self, tensors: Sequence[Tensor], size_bytes: int, senders: Sequence[int]) -> None:
         """Copies the tensors to all receivers, in windows of which each sender has a share."""
@@ -147,7 +162,7 @@ class Transfer:
         lane = self._lane
         lane.wait_until_connected()
         began_at = time.monotonic()
-        work = lane.all_to_all(into, of, expected, sent)
+        work = lane.all_to_all(into, of, expected, sent, self._sparse)
         if self._is_connecting:
             lane.first_use_s = time.monotonic() - began_at
         self._is_connecting = False

@@ -43,6 +43,19 @@ impl Allotment {
         self.0.stages(rank, floats).into_iter().map(Stage::from).collect()
     }
 
+    fn relays(&self, rank: usize, lengths: Vec<usize>) -> Vec<Stage> {
+        self.0.relays(rank, &lengths).into_iter().map(Stage::from).collect()
+    }
+
+    fn partners(&self, rank: usize) -> Vec<usize> {
+        self.0.partners(rank)
+    }
+
+    #[getter]
+    fn is_staged(&self) -> bool {
+        self.0.is_staged()
+    }
+
     fn floats_max(&self, room_floats: usize) -> usize {
         self.0.floats_max(room_floats)
     }

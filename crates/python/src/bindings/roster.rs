@@ -33,6 +33,8 @@ pub struct Roster {
     next_generation: u64,
     /// The ranks in `lane` that are to receive the state, each with its group.
     receivers: BTreeMap<usize, u32>,
+    /// If there are receivers, the allotment that `lane` is expected to have.
+    next_allotment: Option<Allotment>,
     /// Unless the host needs the whole sum: the start and the end of each range of bytes that it
     /// does need, in ascending order.
     stripe: Option<Vec<usize>>,
@@ -59,6 +61,11 @@ impl Roster {
         let next = round.zones.sorted((0..lane.len() as u32).map(GroupId).filter(is_next));
         let next = || next.iter().copied();
         let receivers = next().enumerate().filter(|&(_, group)| is_receiver(group));
+        let next_allotment = round.transfer.as_ref().map(|_| {
+            let zones = Vec::from_iter(next().map(|group| round.zones.of(group)));
+            let gradients = Vec::from_iter(zones.iter().copied().enumerate());
+            Allotment(host::Allotment::new(&zones, &gradients))
+        });
         Self {
             round: (round.restore.0, round.generation.0, round.step.0),
             participants: own_group
@@ -75,6 +82,7 @@ impl Roster {
             connected_in: round.connected_in.0,
             next_generation: round.next_generation.0,
             receivers: receivers.map(|(rank, group)| (rank, group.0)).collect(),
+            next_allotment,
             stripe: stripe.as_ref().map(|it| it.iter().flat_map(|it| [it.start, it.end]).collect()),
         }
     }
@@ -113,6 +121,7 @@ impl Roster {
             connected_in,
             next_generation,
             receivers,
+            next_allotment: None,
             stripe,
         })
     }

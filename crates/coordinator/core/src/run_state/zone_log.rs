@@ -6,13 +6,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Step, Zones};
 
-/// Each entry holds from its step until the next entry's. A run that began without zones has none.
+/// Each entry holds from its step until the next entry's. A small run without zones has none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct ZoneLog(BTreeMap<Step, Zones>);
 
 impl ZoneLog {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub fn has_names(&self) -> bool {
+        self.0.values().any(Zones::has_names)
     }
 
     /// See [`spareline_protocol::Round::zones`].

@@ -2,8 +2,8 @@
 //! take it. `disks` has the last of those.
 //!
 //! Every host of a lane computes the same allotment from the round, and so from the log. The exchange
-//! is a reduce-scatter in *stages*, and then an all-gather back through the same stages. A run without
-//! zones has one stage, in which each host adds one range of every gradient. With two pods it has two:
+//! is a reduce-scatter in *stages*, and then an all-gather back through the same stages. A small run
+//! without zones has one stage, in which each host adds one range of every gradient. With two pods it has two:
 //!
 //! ```text
 //!                         pod a                     pod b
@@ -15,7 +15,7 @@
 //!                         quarter 1    quarter 2    quarter 3    quarter 4
 //! ```
 //!
-//! Two rules hold.
+//! Three rules hold.
 //!
 //! **The order of addition depends only on the batches.** Each zone adds its groups' gradients in
 //! ascending order, and the zones are then added in the order of their names. Who computes a gradient
@@ -23,6 +23,9 @@
 //!
 //! **Ranks are sorted by zone, and each zone's ranges ascend with its ranks.** What a host sends or
 //! receives in a stage therefore lies in memory rank by rank, as one all-to-all needs it.
+//!
+//! **A host's partners do not depend on what is exchanged.** Ranges are fixed fractions of a slice,
+//! and the report goes the same ways. So a host connects only to [`Allotment::partners`].
 
 mod disks;
 mod stages;

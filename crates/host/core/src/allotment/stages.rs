@@ -43,13 +43,54 @@ pub struct Stage {
 /// The ranks of one zone.
 type Team = Range<usize>;
 
+/// A host adds the part with this number, of so many equal parts of a slice.
+#[derive(Clone, Copy)]
+struct Part {
+    number: usize,
+    of: usize,
+}
+
 impl Allotment {
     /// The stages for a slice of this length, in the order of the reduce-scatter.
     pub fn stages(&self, rank: usize, floats: usize) -> Vec<Stage> {
-        let (hosts, mut stages) = (self.hosts(), Vec::new());
-        let mut held = vec![0..floats; hosts];
-        for (nth, (level, divisors)) in self.staged.iter().rev().zip(self.divisors()).enumerate() {
-            let added = level.ranges(&divisors, floats);
+        // With a little padding, blocks of zones that are alike have one length, and share launches.
+        let (units, finest) = (floats.div_ceil(UNIT_FLOATS), self.finest_cut());
+        let is_padded = units >= finest || self.staged.len() == 1;
+        let units = if is_padded { units.next_multiple_of(finest) } else { units };
+        self.stages_by(rank, |Part { number, of }| floats.min(units * number / of * UNIT_FLOATS))
+    }
+
+    /// The stages whose all-gather gives every host each rank's message, end to end by rank.
+    ///
+    /// A message goes the way of the first float that its rank adds in the last stage.
+    pub fn relays(&self, rank: usize, lengths: &[usize]) -> Vec<Stage> {
+        let last = self.parts().pop().unwrap_or_default();
+        let mut starts = vec![0];
+        lengths.iter().for_each(|length| starts.push(starts[starts.len() - 1] + length));
+        self.stages_by(rank, |edge| {
+            starts[last.partition_point(|it| it.number * edge.of < edge.number * it.of)]
+        })
+    }
+
+    /// The other ranks with which this one exchanges anything, for slices and messages of any length.
+    pub fn partners(&self, rank: usize) -> Vec<usize> {
+        // Two ranges overlap only if the exact fractions do, and in so long a slice those all show.
+        let stages = self.stages(rank, 1 << 40);
+        let is_partner = |other: usize, stage: &Stage| {
+            stage.shared[other] + stage.gathered[other] > 0
+                || stage.turns.iter().any(|(sent, received)| sent[other] + received[other] > 0)
+        };
+        let others = (0..self.hosts()).filter(|&it| it != rank);
+        others.filter(|&other| stages.iter().any(|it| is_partner(other, it))).collect()
+    }
+
+    /// `start_of` says where a part begins. It must depend only on the fraction, and never fall.
+    fn stages_by(&self, rank: usize, start_of: impl Fn(Part) -> usize) -> Vec<Stage> {
+        let range_of = |it: Part| start_of(it)..start_of(Part { number: it.number + 1, ..it });
+        let whole = range_of(Part { number: 0, of: 1 });
+        let (mut held, mut stages) = (vec![whole.clone(); self.hosts()], Vec::new());
+        for (nth, (level, parts)) in self.staged.iter().rev().zip(self.parts()).enumerate() {
+            let added = Vec::from_iter(parts.into_iter().map(range_of));
             let by_rank = |zone: usize, of: &[Range<usize>], with: &Range<usize>| {
                 let length = |(it, range): (_, &Range<usize>)| match level.of_hosts[it] == zone {
                     true => range.end.min(with.end).saturating_sub(range.start.max(with.start)),
@@ -61,7 +102,7 @@ impl Allotment {
             let gathered = by_rank(level.of_hosts[rank], &added, &held[rank]);
             let (turns, order) = match nth {
                 0 => self.terms_from_workers(rank, added[rank].len(), |zone| {
-                    by_rank(zone, &added, &(0..floats))
+                    by_rank(zone, &added, &whole)
                 }),
                 _ => self.terms_from_inner_zones(rank, self.staged.len() - nth, &gathered, &shared),
             };
@@ -75,7 +116,8 @@ impl Allotment {
     /// The longest slice of which no host receives or shares more than `room_floats` in any stage.
     pub fn floats_max(&self, room_floats: usize) -> usize {
         let (mut units, mut former) = (usize::MAX, vec![1; self.hosts()]);
-        for (nth, (level, divisors)) in self.staged.iter().rev().zip(self.divisors()).enumerate() {
+        for (nth, (level, parts)) in self.staged.iter().rev().zip(self.parts()).enumerate() {
+            let divisors = Vec::from_iter(parts.iter().map(|it| it.of));
             for team in level.teams() {
                 let zone = level.of_hosts[team.start];
                 let gradients = level.of_gradients.iter().filter(|&&it| nth == 0 && it == zone);
@@ -85,25 +127,36 @@ impl Allotment {
             }
             former = divisors;
         }
-        units.saturating_mul(UNIT_FLOATS)
+        let finest = self.finest_cut();
+        let before_padding = if units >= finest { units - units % finest } else { units };
+        before_padding.saturating_mul(UNIT_FLOATS)
     }
 
-    /// For each stage and rank, the host adds the slice's length divided by this.
+    /// For each stage and rank, what the host adds. The parts of a zone's hosts lie end to end.
     ///
     /// The inner zones of a zone add equal parts, however many hosts each has. An uplink then carries
     /// under two gradients each way, where a large zone's fair share would take several.
-    fn divisors(&self) -> Vec<Vec<usize>> {
+    fn parts(&self) -> Vec<Vec<Part>> {
         let mut inner = Vec::from_iter(0..self.hosts());
-        let mut divisors = vec![1; self.hosts()];
+        let mut parts = vec![Part { number: 0, of: 1 }; self.hosts()];
         let of_stage = |level: &Level| {
             for team in level.teams() {
-                let inner_zones = inner[team.clone()].chunk_by(usize::eq).count();
-                divisors[team].iter_mut().for_each(|it| *it *= inner_zones);
+                let inner_zones = inner[team.clone()].chunk_by(usize::eq);
+                let count = inner_zones.clone().count();
+                let zones = inner_zones.enumerate().flat_map(|(nth, it)| vec![nth; it.len()]);
+                for (Part { number, of }, zone) in parts[team].iter_mut().zip(zones) {
+                    (*number, *of) = (zone * *of + *number, count * *of);
+                }
             }
             inner.clone_from(&level.of_hosts);
-            divisors.clone()
+            parts.clone()
         };
         self.staged.iter().rev().map(of_stage).collect()
+    }
+
+    /// The smallest part is a slice divided by this.
+    fn finest_cut(&self) -> usize {
+        self.parts().iter().flatten().map(|it| it.of).max().unwrap_or(1)
     }
 
     /// In the first stage each gradient goes to the hosts of its zone, which `widths` gives by rank.
@@ -167,18 +220,6 @@ impl Level {
             *end += hosts.len();
             Some(*end - hosts.len()..*end)
         })
-    }
-
-    /// The range that each rank adds. Those of a zone lie end to end, and the last may be short or empty.
-    fn ranges(&self, divisors: &[usize], floats: usize) -> Vec<Range<usize>> {
-        let of_team = |team: Team| {
-            divisors[team].iter().scan(0, move |end, divisor| {
-                let start = *end;
-                *end = floats.min(start + floats.div_ceil(divisor * UNIT_FLOATS) * UNIT_FLOATS);
-                Some(start..*end)
-            })
-        };
-        self.teams().flat_map(of_team).collect()
     }
 }
 

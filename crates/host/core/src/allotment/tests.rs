@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 
 use proptest::{collection::vec, prelude::*, sample::select};
+use spareline_protocol::{GroupId, Zones};
 
 use super::*;
 
@@ -71,7 +72,15 @@ fn exchange(allotment: &Allotment, floats: usize, room_floats: usize) -> Vec<Vec
             sources[rank] = Vec::from_iter(sum);
         }
     }
-    let mut held = Vec::from_iter(sources.into_iter().map(|mut it| it.remove(0)));
+    all_gather(&stages, sources.into_iter().map(|mut it| it.remove(0)).collect(), room_floats)
+}
+
+fn all_gather(
+    stages: &[Vec<Stage>],
+    mut held: Vec<Vec<String>>,
+    room_floats: usize,
+) -> Vec<Vec<String>> {
+    let ranks = 0..stages.len();
     for nth in (0..stages[0].len()).rev() {
         let send = |rank: usize| {
             let Stage { shared, gathered, .. } = &stages[rank][nth];
@@ -108,6 +117,26 @@ proptest! {
         let sum = expected(&Vec::from_iter(paths.enumerate()), 0);
         let whole = Vec::from_iter((0..floats).map(|at| format!("{at}:{sum}")));
         prop_assert_eq!(exchange(&allotment, floats, 8 * room_units), vec![whole; hosts.len()]);
+
+        let ranks = 0..hosts.len();
+        let message = |rank: usize| vec![rank.to_string(); (rank + units) % 3];
+        let messages = Vec::from_iter(ranks.clone().map(message));
+        let lengths = Vec::from_iter(messages.iter().map(Vec::len));
+        let relays = Vec::from_iter(ranks.clone().map(|rank| allotment.relays(rank, &lengths)));
+        let all = vec![messages.concat(); hosts.len()];
+        prop_assert_eq!(all_gather(&relays, messages, usize::MAX), all);
+
+        for rank in ranks {
+            let partners = allotment.partners(rank);
+            prop_assert!(partners.iter().all(|&it| allotment.partners(it).contains(&rank)));
+            for stage in allotment.stages(rank, floats).iter().chain(&relays[rank]) {
+                let turns = stage.turns.iter().flat_map(|(sent, received)| [sent, received]);
+                for lengths in turns.chain([&stage.shared, &stage.gathered]) {
+                    let used = (0..hosts.len()).filter(|&it| it != rank && lengths[it] > 0);
+                    prop_assert!(Vec::from_iter(used).iter().all(|it| partners.contains(it)));
+                }
+            }
+        }
     }
 
     #[test]
@@ -143,4 +172,18 @@ fn without_zones_each_host_adds_one_range_of_all_gradients_in_ascending_order() 
         gathered: vec![24, 24, 16],
     };
     assert_eq!(allotment.stages(2, 64), [stage]);
+}
+
+#[test]
+fn no_host_of_a_large_run_has_more_than_a_few_dozen_partners() {
+    for (groups, absent, most) in
+        [(48, 0, 19), (48, 1, 22), (192, 2, 34), (480, 0, 38), (480, 5, 48)]
+    {
+        let zones = Zones::in_teams((0..groups).map(|it| (GroupId(it), "")));
+        let present = (0..groups).filter(|it| it % 83 != 7 || it / 83 >= absent).map(GroupId);
+        let hosts = Vec::from_iter(zones.sorted(present).into_iter().map(|it| zones.of(it)));
+        let allotment = Allotment::new(&hosts, &Vec::from_iter(hosts.iter().copied().enumerate()));
+        let partners = (0..hosts.len()).map(|rank| allotment.partners(rank).len()).max();
+        assert!(partners <= Some(most), "{partners:?} among {groups}, with {absent} absent");
+    }
 }

@@ -76,6 +76,11 @@ impl Allotment {
         &self.workers
     }
 
+    /// Whether there are several stages, so that a host has only some of the others as partners.
+    pub fn is_staged(&self) -> bool {
+        self.staged.len() > 1
+    }
+
     pub fn hosts(&self) -> usize {
         self.staged[0].of_hosts.len()
     }

@@ -51,11 +51,34 @@ fn a_run_that_began_without_zones_keeps_its_order_of_addition() {
 }
 
 #[test]
-fn a_constant_batch_keeps_the_zones_of_its_first_step() {
+fn a_constant_batch_adds_in_one_order_wherever_its_groups_are() {
     let mut run_state = training();
     run_state.spec.global_batch = GlobalBatch::Constant;
+    for names in [["a", "b", "a"], ["b", "b", "c"]] {
+        move_to(&mut run_state, names);
+        assert_eq!(run_state.round().zones, Zones::default());
+        step(&mut run_state, 0);
+    }
+}
+
+#[test]
+fn a_constant_batch_of_an_earlier_release_keeps_the_zones_of_its_first_step() {
+    let mut run_state = training();
     move_to(&mut run_state, ["a", "b", "a"]);
     step(&mut run_state, 0);
+    (run_state.spec.global_batch, run_state.has_teams) = (GlobalBatch::Constant, false);
     move_to(&mut run_state, ["b", "b", "c"]);
     assert_eq!(run_state.round().zones, zones(["a", "b", "a"]));
+}
+
+#[test]
+fn a_large_run_adds_in_teams_unless_it_began_before_there_were_any() {
+    for (has_teams, team) in [(true, "#3"), (false, "")] {
+        let spec = RunSpec { groups: 48, ..training().spec };
+        let mut run_state =
+            RunState { has_teams, ..RunState::new(RunId(1), spec, LogId::default()) };
+        run_state.participants = set(&[0]);
+        run_state.update_zones();
+        assert_eq!(run_state.zones.latest().of(GroupId(47)), team);
+    }
 }

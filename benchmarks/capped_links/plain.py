@@ -1,4 +1,4 @@
-"""The fastest plain way that we know to average gradients among distant machines."""
+"""The fastest plain ways that we know to average gradients among distant machines."""
 
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -30,6 +30,44 @@ def by_all_to_all(group: dist.ProcessGroup) -> Average:
         )
 
     return lambda bucket: thread.submit(average, bucket.view(-1)).result
+
+
+def by_site(size: int, sites: int, ranks: int = 1) -> Average:
+    """Adds up within each site first, and swaps the partial sums with one peer in each other site.
+
+    The `size` groups of `ranks` processes fill the sites in turn. Each of the three stages has a
+    thread and a process group, so that buckets overlap.
+    """
+    grid = torch.arange(size * ranks).view(sites, size // sites, ranks)
+    rows, columns = grid.movedim(1, 2).flatten(0, 1), grid.movedim(0, 2).flatten(0, 1)
+    there, across, back = (
+        dist.new_subgroups_by_enumeration(it.tolist())[0] for it in (rows, columns, rows)
+    )
+    threads = [ThreadPoolExecutor(1) for _ in range(3)]
+
+    def average(bucket: Tensor) -> Callable[[], object]:
+        flat, hosts = bucket.view(-1), there.size()
+        widths = [len(it) for it in flat.tensor_split(hosts)]
+        mine = [widths[there.rank()]] * hosts
+
+        def add() -> Tensor:
+            dist.all_to_all_single(blocks := torch.empty(sum(mine)), flat, mine, widths, there)
+            return blocks.view(hosts, -1).sum(0).repeat(sites)
+
+        def swap() -> Tensor:
+            dist.all_to_all_single(
+                sums := torch.empty_like(added.result()), added.result(), group=across
+            )
+            return (sums.view(sites, -1).sum(0) / size).repeat(hosts)
+
+        def gather() -> None:
+            dist.all_to_all_single(flat, swapped.result(), widths, mine, back)
+
+        added = threads[0].submit(add)
+        swapped = threads[1].submit(swap)
+        return threads[2].submit(gather).result
+
+    return average
 
 
 def during_backward(

@@ -1,0 +1,31 @@
+# A worker talks only with its partners
+
+**The problem.** [Zones](adding-up-zone-by-zone.md) cut the bytes on an uplink, but each stage was still an all-to-all of the whole lane. Gloo and NCCL exchange an empty message for an empty block.
+So every worker connected to every group, and a bucket waited for four crossings between two sites. In [the second table](the-second-table.md) the exchange's tail there was 434 and 535 ms, against the plain loop's 73.
+A run without zones had no stages at all, and its connect grew with the square of the groups: 1.5 s at 48, and 15 to 19 s at 192.
+
+**What was built.**
+
+- A stage is a batch of sends and receives, only for blocks that are not empty. The report and the buffers travel the ways of the all-gather.
+- Ranges are fixed fractions of a slice. So a worker's *partners* do not depend on a slice's length, and are known when a round begins.
+- A new run of over 16 groups is cut into teams of up to 16, which are zones in the log like any other. A worker has 17 partners at 48 groups, and at most 47 at 480 with five groups out.
+- NCCL connects two ranks at their first message. In a lane of over 16, Gloo now does the same: all addresses come from the store in one answer, and a worker connects to all of its partners at once.
+- Over Gloo each slice takes its next step as soon as its messages have come. Before, it moved one stage each time that a later slice began, so four buckets left most stages for after the pass.
+- Only its partners send the state to a returning worker.
+
+## The choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Communicators | One for the lane, which connects lazily | One for each pair. NCCL would need its buffers 40 times, and could not launch a stage as one kernel. One for each row and column of a grid. With one group out, ranges no longer line up in columns. |
+| How ranges are rounded | Each edge is its exact fraction, rounded down | Equal widths, rounded up. The error adds up along the lane, so each length of slice had other partners. |
+| The order under a constant batch | By the groups' numbers alone | The zones of the first step, as before: a spare or a late group changed them. Waiting for all groups before the first step: a spare still brings its own zone, and one dead machine would stop the start. |
+| Two sites | Reduce-scatter and all-gather, as for any number | Swapping the partial sums, which saves a crossing. Both sites would then add, and only rounding's tolerance would notice a flipped bit in one of them. |
+
+The constant batch pays for its promise. With up to 16 groups it now gains nothing from zones, and with more only if consecutive groups share a zone.
+
+## What is left
+
+- NCCL runs a lane's launches one after another, so each bucket waits for its two crossings in turn.
+- With `reduction = "backend"` over Gloo a worker still connects to all others, though all at once.
+- A constant batch's stand-in, and a replay by few groups, send to further workers.

@@ -1,0 +1,112 @@
+"""An all-to-all in which a host sends and receives only where it has something to move.
+
+The backends' own all-to-all exchanges an empty message with every other rank. So it needs a
+connection to each, and waits for the most distant one, or for ever if one has left.
+"""
+
+import threading
+from collections.abc import Callable, Sequence
+from datetime import timedelta
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+
+from spareline import timeouts, torch_compat
+from spareline.parallel.waiter import Wait
+
+#: A block, and the backend's rank at the other end.
+_Blocks = list[tuple[Tensor, int]]
+
+
+class Messages:
+    """Blocks that travel over Gloo. It is like a `Work`, but knows of its end without a `wait`."""
+
+    def __init__(self, works: list[dist.Work], then: Callable[[], object]) -> None:
+        self._works, self._then = works, then
+        self._has_ended = threading.Event()
+        self._error: str | None = None
+
+    def watch(self, on_error: Callable[[str], object], on_end: Callable[[], object]) -> None:
+        """Calls these on another thread."""
+
+        def wait_for_all() -> bool:
+            # After an error the other works may still write, until `on_error` has ended them.
+            while self._works:
+                try:
+                    self._works.pop().wait(timeouts.BACKEND_MIN)
+                except RuntimeError as error:
+                    self._error = self._error or str(error)
+                    on_error(self._error)
+            self._has_ended.set()
+            on_end()
+            return True
+
+        Wait(wait_for_all)
+
+    def is_completed(self) -> bool:
+        return self._has_ended.is_set()
+
+    def wait(self, _timeout: timedelta = timedelta(0)) -> bool:
+        self._has_ended.wait()
+        if self._error is not None:
+            raise dist.DistNetworkError(self._error)
+        self._then()
+        return True
+
+
+def launch(
+    group: dist.ProcessGroup,
+    ranks: Sequence[int],
+    arguments: tuple[Tensor, Tensor, Sequence[int], Sequence[int]],
+    tag: int,
+    *,
+    uses_nccl: bool,
+) -> Messages | None:
+    """NCCL's messages are queued for the current stream. They match by order, and Gloo's by `tag`.
+
+    Args:
+        ranks: The backend's rank for each rank of the lane.
+        arguments: Those of `Lane.all_to_all`.
+    """
+    target, of, expected, sent = arguments
+    # Gloo's own messages cannot have a GPU's memory.
+    is_staged = target.is_cuda and not uses_nccl
+    into, of = (target.cpu(), of.cpu()) if is_staged else (target, of)
+    incoming, outgoing = _blocks(into, expected, ranks), _blocks(of, sent, ranks)
+    own_in, own_out = (_take(each, group.rank()) for each in (incoming, outgoing))
+    if uses_nccl:
+        if incoming or outgoing:
+            with torch_compat.as_one_batch(group, into.device):
+                _post(group, incoming, outgoing, 0)
+        messages = None
+    else:
+        works = _post(group, incoming, outgoing, tag)
+        messages = Messages(works, (lambda: target.copy_(into)) if is_staged else bool)
+    if own_in is not None and own_out is not None and own_in.data_ptr() != own_out.data_ptr():
+        own_in.copy_(own_out)
+    return messages
+
+
+def _post(
+    group: dist.ProcessGroup, incoming: _Blocks, outgoing: _Blocks, tag: int
+) -> list[dist.Work]:
+    works = [group.recv([block], peer, tag) for block, peer in incoming]
+    return works + [group.send([block], peer, tag) for block, peer in outgoing]
+
+
+def _blocks(whole: Tensor, lengths: Sequence[int], ranks: Sequence[int]) -> _Blocks:
+    """After its end, `whole` begins again."""
+    used = [(length, rank) for length, rank in zip(lengths, ranks, strict=True) if length]
+    sizes, blocks, at = [length for length, _ in used], list[Tensor](), 0
+    if sizes and sum(sizes) == len(whole):
+        blocks += torch.split_with_sizes(whole, sizes)
+    for size in sizes[len(blocks) :]:
+        blocks.append(whole[at : at + size])
+        at = (at + size) % len(whole)
+    return [(block, rank) for block, (_, rank) in zip(blocks, used, strict=True)]
+
+
+def _take(blocks: _Blocks, rank: int) -> Tensor | None:
+    place = next((nth for nth, (_, peer) in enumerate(blocks) if peer == rank), None)
+    return None if place is None else blocks.pop(place)[0]
