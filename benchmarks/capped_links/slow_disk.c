@@ -5,6 +5,7 @@
 #include <stdatomic.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 enum { kFilesMax = 4096 };
@@ -16,10 +17,12 @@ static int holds_a_sum(int fd) {
   return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/sums/");
 }
 
-ssize_t pwrite64(int fd, const void* bytes, size_t size, off64_t offset) {
-  ssize_t (*next)(int, const void*, size_t, off64_t) = dlsym(RTLD_NEXT, "pwrite64");
-  if (fd < kFilesMax && holds_a_sum(fd)) unsynced[fd] += size;
-  return next(fd, bytes, size, offset);
+ssize_t writev(int fd, const struct iovec* parts, int count) {
+  ssize_t (*next)(int, const struct iovec*, int) = dlsym(RTLD_NEXT, "writev");
+  ssize_t size = next(fd, parts, count);
+  // Sockets are written this way too, but seldom in whole pages.
+  if (size > 0 && size % 4096 == 0 && fd < kFilesMax && holds_a_sum(fd)) unsynced[fd] += size;
+  return size;
 }
 
 int fdatasync(int fd) {

@@ -54,9 +54,14 @@ def test_a_confirmed_checkpoint_and_its_run_survive(
     assert cluster.until("it answered", lambda: cluster.status().get("run_id")) == held["run_id"]
 
 
-def test_noisy_steps_whose_sums_are_stored_in_halves_survive(cluster: Cluster, disk: Disk):
-    options, script = f"{OPTIONS} --min-groups 2", Path(__file__).with_name("halves_script.py")
-    cluster.launch(options, script)
+@pytest.mark.parametrize("save_every", [0, 4], ids=["new files", "reused files"])
+def test_noisy_steps_whose_sums_are_stored_in_halves_survive(
+    cluster: Cluster, disk: Disk, save_every: int
+):
+    options = f"{OPTIONS.removesuffix(' 0')} {save_every} --min-groups 2"
+    cluster.launch(options, script := Path(__file__).with_name("halves_script.py"))
+    if save_every:
+        cluster.until("a step was retired", lambda: any(cluster.dir.glob("nodes/*/sums/*/spare-*")))
     cluster.train(groups=2, steps=10)
     cluster.black_out()
     assert {event["stripes"] for event in cluster.events("stored_sum")} == {2}
@@ -66,7 +71,9 @@ def test_noisy_steps_whose_sums_are_stored_in_halves_survive(cluster: Cluster, d
     cluster.launch(options, script)
     cluster.until("it had gone on", lambda: cluster.status().get("step", 0) > max(applied)[0] + 2)
     assert cluster.status()["redone_steps"] == 0
-    assert applied.items() <= digests(cluster).items()
+    restored = cluster.events("restore", "c*")[-1]["step"] if save_every else 0
+    replayed = {key: found for key, found in applied.items() if key[0] > restored}
+    assert replayed.items() <= digests(cluster).items()
 
 
 @pytest.mark.parametrize("what", ["credentials", "hf", "dcp"])

@@ -3,17 +3,20 @@
 //! The page cache would take fresh memory and a copy for each byte. If the system has no direct I/O,
 //! all goes through the cache. So do the writes of shards: `journal/what-a-save-costs.md` says why.
 
-use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
+use std::{
+    fs::File,
+    io::{self, IoSlice, Seek, SeekFrom, Write},
+    ops::Range,
+    os::unix::fs::FileExt,
+};
 
 use bytes::{Buf, Bytes, BytesMut};
 use spareline_protocol::Shard;
 
 /// A smaller file is read through the cache, where it costs little and may already be.
 const FILE_BYTES_MIN: u64 = 16 << 20;
-/// A direct write waits for the disk, so smaller ones are left to the cache, which joins them.
-const WRITE_BYTES_MIN: usize = 384 << 10;
 /// What a direct transfer's address, offset and length must be multiples of, on nearly any disk.
-const ALIGNMENT: usize = 4096;
+pub(crate) const ALIGNMENT: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Via {
@@ -76,58 +79,79 @@ pub(crate) fn fill(
     Ok(())
 }
 
-/// Bytes that are to follow one another in a file, gathered for one write.
+/// Pages that follow one another in a file, gathered for one write. What is pushed shares no page with
+/// anything else: the rest of its first and its last page becomes zero.
+#[derive(Default)]
 pub(crate) struct Run {
-    /// It is aligned, and stands for the file from the start of the run's first page.
-    buffer: BytesMut,
+    /// Each is whole pages of aligned memory.
+    parts: Vec<Bytes>,
     /// In the file.
     range: Range<u64>,
 }
 
 impl Run {
-    pub fn with_room(size_bytes: usize) -> io::Result<Self> {
-        Ok(Self { buffer: aligned(size_bytes + ALIGNMENT, ALIGNMENT)?, range: 0..0 })
+    /// Copies only the ends that fill no page. `offset` must lie as far into a page as `bytes` does.
+    pub fn push(&mut self, file: &File, offset: u64, bytes: &Bytes) -> io::Result<()> {
+        let start = (bytes.as_ptr().addr().wrapping_neg() % ALIGNMENT).min(bytes.len());
+        let end = bytes.len() - (bytes.len() - start) % ALIGNMENT;
+        self.push_copy(file, offset, &bytes[..start])?;
+        self.push_pages(file, offset + start as u64, bytes.slice(start..end))?;
+        self.push_copy(file, offset + end as u64, &bytes[end..])
     }
 
-    /// The memory for these bytes of the file. Writes the run first, unless they can join it.
-    pub fn extend(&mut self, file: &File, offset: u64, size_bytes: usize) -> io::Result<&mut [u8]> {
-        if offset != self.range.end || self.used().end + size_bytes > self.buffer.len() {
+    pub fn push_copy(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        let start = (offset % ALIGNMENT as u64) as usize;
+        let mut pages = aligned(start + bytes.len(), ALIGNMENT)?;
+        pages[start..][..bytes.len()].copy_from_slice(bytes);
+        self.push_pages(file, offset - start as u64, pages.freeze())
+    }
+
+    /// Writes the run first, unless the pages can join it.
+    fn push_pages(&mut self, file: &File, offset: u64, pages: Bytes) -> io::Result<()> {
+        if pages.is_empty() {
+            return Ok(());
+        }
+        if offset != self.range.end {
             self.write(file)?;
             self.range = offset..offset;
         }
-        let start = self.used().end;
-        let room =
-            self.buffer.get_mut(start..start + size_bytes).ok_or(io::ErrorKind::InvalidInput)?;
-        self.range.end += size_bytes as u64;
-        Ok(room)
+        self.range.end += pages.len() as u64;
+        self.parts.push(pages);
+        Ok(())
     }
 
-    /// Empties the run. The pages that it shares with its neighbours go through the cache.
-    pub fn write(&mut self, file: &File) -> io::Result<()> {
-        let Range { mut start, end } = self.used();
-        let base = std::mem::replace(&mut self.range.start, self.range.end) - start as u64;
-        if end - start >= WRITE_BYTES_MIN {
-            let pages = start.next_multiple_of(ALIGNMENT)..end - end % ALIGNMENT;
-            file.write_all_at(&self.buffer[start..pages.start], base + start as u64)?;
-            start = pages.start;
-            if set_direct(file, true).is_ok() {
-                let (bytes, offset) = (&self.buffer[pages], base + start as u64);
-                start += transfer(file, || file.write_at(bytes, offset))?;
-                set_direct(file, false)?;
-            }
+    /// Adds a page of zeros, if that is all that lies between the run and `offset`.
+    pub fn pad_to(&mut self, file: &File, offset: u64) -> io::Result<()> {
+        if self.parts.is_empty() || self.range.end + ALIGNMENT as u64 != offset {
+            return Ok(());
         }
-        file.write_all_at(&self.buffer[start..end], base + start as u64)
+        self.push_copy(file, self.range.end, &[0])
     }
 
-    /// Whether the run is long enough for a direct write.
-    pub fn is_worth_writing(&self) -> bool {
-        self.used().len() >= WRITE_BYTES_MIN
+    /// Empties the run.
+    pub fn write(&mut self, mut file: &File) -> io::Result<()> {
+        let parts = std::mem::take(&mut self.parts);
+        let mut slices = Vec::from_iter(parts.iter().map(|it| IoSlice::new(it)));
+        let mut rest = &mut slices[..];
+        while !rest.is_empty() {
+            file.seek(SeekFrom::Start(self.range.start))?;
+            let count = transfer(file, || { file }.write_vectored(rest))?;
+            if count == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            self.range.start += count as u64;
+            IoSlice::advance_slices(&mut rest, count);
+        }
+        Ok(())
     }
+}
 
-    fn used(&self) -> Range<usize> {
-        let start = (self.range.start % ALIGNMENT as u64) as usize;
-        start..start + (self.range.end - self.range.start) as usize
-    }
+/// From now on only a [`Run`] may write to the file.
+pub(crate) fn write_past_cache(file: &File) {
+    let _ = set_direct(file, true);
 }
 
 /// Returns whether the file's transfers are now direct.
@@ -170,12 +194,19 @@ mod tests {
             spans in proptest::collection::vec((0..12usize, 1..9usize), 1..5),
         ) {
             let file = tempfile::NamedTempFile::new().unwrap();
-            let (mut run, mut expected) = (Run::with_room(1 << 20).unwrap(), Vec::new());
+            let (mut run, mut expected) = (Run::default(), Vec::new());
+            write_past_cache(file.as_file());
             for (nth, slot) in spans.iter().flat_map(|&(at, count)| at..at + count).enumerate() {
                 let bytes: Vec<_> = (0..slot_bytes).map(|i| ((nth + i) % 251) as u8).collect();
-                let offset = slot * slot_bytes;
-                run.extend(file.as_file(), offset as u64, slot_bytes)?.copy_from_slice(&bytes);
-                expected.resize(expected.len().max(offset + slot_bytes), 0);
+                let (bytes, room) = (Bytes::from(bytes), (slot_bytes / ALIGNMENT + 2) * ALIGNMENT);
+                let offset = slot * room + bytes.as_ptr().addr() % ALIGNMENT;
+                match nth % 2 {
+                    0 => run.push(file.as_file(), offset as u64, &bytes)?,
+                    _ => run.push_copy(file.as_file(), offset as u64, &bytes)?,
+                }
+                let pages = slot * room..(offset + slot_bytes).next_multiple_of(ALIGNMENT);
+                expected.resize(expected.len().max(pages.end), 0);
+                expected[pages].fill(0);
                 expected[offset..][..slot_bytes].copy_from_slice(&bytes);
             }
             run.write(file.as_file())?;

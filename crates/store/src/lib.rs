@@ -27,6 +27,7 @@ mod shard_bytes;
 pub mod shard_store;
 pub mod snapshot;
 mod sum_file;
+mod sum_ring;
 mod sum_scrub;
 mod sum_space;
 pub mod sum_store;

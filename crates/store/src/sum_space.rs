@@ -53,22 +53,23 @@ impl Space {
     pub fn takes(&self, request: Request, shard_bytes: impl FnOnce() -> u64) -> bool {
         let Request { size_bytes, checkpoint_bytes, is_vital } = request;
         let Some(left) = self.free_bytes.checked_sub(size_bytes) else { return false };
-        let for_all = |bytes: u64| bytes.saturating_mul(self.neighbours + 1);
+        if self.is_roomy(request) {
+            return true;
+        }
+        let for_all = |bytes| self.for_all(bytes);
         let checkpoint_bytes = for_all(checkpoint_bytes);
         // The neighbours make their files for this step at the same time.
         let next_save = checkpoint_bytes.saturating_add(for_all(size_bytes) - size_bytes);
-        let slack = (self.room_bytes / 4).min(FLOOR_BYTES_MAX) + size_bytes;
-        let leaves = |reserve: u64| left >= reserve.saturating_add(slack + self.used_bytes);
+        let slack = self.slack_bytes(size_bytes);
         let whole_reserve = checkpoint_bytes.saturating_mul(CHECKPOINTS_RESERVED);
-        if leaves(whole_reserve) {
-            return true;
-        }
         let shard_bytes = for_all(shard_bytes());
         let reserve = whole_reserve.saturating_sub(shard_bytes).max(next_save);
         // A refusal makes the run save and free its sums. So a vital file leaves only the room that
         // this could bring back, or the run would wait for ever.
         match left.saturating_add(for_all(self.used_bytes)) {
-            at_best if !is_vital || at_best >= reserve.saturating_add(slack) => leaves(reserve),
+            at_best if !is_vital || at_best >= reserve.saturating_add(slack) => {
+                self.leaves(size_bytes, reserve)
+            }
             // A shard is whole tensors, so a host may get more than its share of a checkpoint.
             at_best if at_best >= next_save => match self.used_bytes {
                 0 => left >= next_save,
@@ -78,6 +79,25 @@ impl Space {
             _ if shard_bytes > checkpoint_bytes.saturating_mul(2) => self.used_bytes == 0,
             _ => left >= self.used_bytes,
         }
+    }
+
+    /// Whether the file fits even if no checkpoint has taken any of its room yet.
+    pub fn is_roomy(&self, request: Request) -> bool {
+        let reserve = self.for_all(request.checkpoint_bytes).saturating_mul(CHECKPOINTS_RESERVED);
+        self.leaves(request.size_bytes, reserve)
+    }
+
+    fn leaves(&self, size_bytes: u64, reserve: u64) -> bool {
+        let needed = reserve.saturating_add(self.slack_bytes(size_bytes) + self.used_bytes);
+        self.free_bytes.checked_sub(size_bytes).is_some_and(|left| left >= needed)
+    }
+
+    fn slack_bytes(&self, size_bytes: u64) -> u64 {
+        (self.room_bytes / 4).min(FLOOR_BYTES_MAX) + size_bytes
+    }
+
+    fn for_all(&self, bytes: u64) -> u64 {
+        bytes.saturating_mul(self.neighbours + 1)
     }
 }
 

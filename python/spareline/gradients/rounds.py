@@ -107,6 +107,7 @@ class Round:
         self.reduction = kind(settings, lane, roster.allotment, on_slice, roster.stripe, on_arrival)
         lane.reach(self.reduction.partners)
         self._buffer, self._worker, self._host = settings.buffer, worker, host
+        self._show = partial(host.offer_sum, roster.round)
         #: Anything but a `PeerLostError` is a fault of this process, such as lack of memory.
         self._failure: Exception | None = None
         self._report: Report | None = None
@@ -172,7 +173,8 @@ class Round:
         if self._failure is not None or self._report is None:
             raise PeerLostError(str(self._failure))
         if not self._report.stale:
-            self.show_final()  # The host stores a block that it was shown only once as it saw it.
+            # The host stores a block that it was shown only once as it saw it.
+            self._buffer.show_final(self._show)
             self.lane.schedule, self.lane.finished_in = self._report.schedule, self.roster.round[1]
             self.is_finished = True
             self.waited_s = time.monotonic() - (self.confirmed_at or time.monotonic())
@@ -194,9 +196,6 @@ class Round:
     def give_up(self, reason: str) -> None:
         """Any thread may call this. Unlike after `call_off`, the leader still awaits an answer."""
         self._fail(PeerLostError(reason))
-
-    def show_final(self) -> None:
-        self._buffer.show_final(partial(self._host.offer_sum, self.roster.round))
 
     def _launch(self, work: Callable[[], object]) -> None:
         if self._buffer.device.type == "cuda":
@@ -230,9 +229,9 @@ class Round:
             round._worker.put(partial(round._run, round.reduction.advance))
 
     def _on_slice(self) -> None:
+        self._buffer.show_when_copied(self._show)
         if self.lane.is_on_stream:
             return
-        self.show_final()
         # During the pass only the group's own collectives count, which shows the stuck rank.
         if self.confirmed_at is not None and self.called_off_at is None:
             self._host.count_collective()
@@ -357,6 +356,7 @@ class Rounds:
     def close(self) -> None:
         self._stop_following()
         self._worker.close()
+        self._settings.buffer.close()
 
     def _activate(self, round: Round) -> Round:
         former, self._active = self._active, round
@@ -453,10 +453,8 @@ class Rounds:
             # A GPU that an abort does not free is hung, and has only itself to blame.
             is_excused = round.called_off_at is None or now < round.called_off_at + timeouts.ABORT_S
             self.host.set_waiting_for_lane(passed % 2 == 1 and not has_moved and is_excused)
-            if round.called_off_at is None:
-                round.show_final()
-                if round.confirmed_at is not None:
-                    self._watch_exchange(round, now - max(moved_at, round.confirmed_at), has_moved)
+            if round.called_off_at is None and round.confirmed_at is not None:
+                self._watch_exchange(round, now - max(moved_at, round.confirmed_at), has_moved)
 
     def _watch_gloos_connect(self, round: Round) -> None:
         """The leader would take it for a stall, and its redo would begin the same connect again."""

@@ -34,8 +34,12 @@ class SideStream:
         torch.cuda.set_device(self._stream.device)  # A new thread starts on the first GPU.
         return torch.cuda.stream(self._stream)
 
-    def record(self) -> Event:
-        return None if self._stream is None else self._stream.record_event()
+    def record(self, *, is_blocking: bool = False) -> Event:
+        """A thread that waits for a blocking event sleeps, where it would otherwise spin."""
+        if self._stream is None:
+            return None
+        event: torch.cuda.Event = self._stream.record_event(torch.cuda.Event(blocking=is_blocking))
+        return event
 
     def wait_for(self, event: Event) -> None:
         if self._stream is not None and event is not None:
@@ -55,14 +59,15 @@ class Worker:
     Waiting for Gloo blocks the caller, so that must not be the backward pass.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, name: str = "exchange") -> None:
+        self._name = name
         self._jobs: SimpleQueue[Callable[[], object] | None] | None = None
 
     def put(self, job: Callable[[], object]) -> None:
         """The job must not raise."""
         if self._jobs is None:
             jobs = self._jobs = SimpleQueue()
-            in_background("exchange", lambda: _run_all(jobs))
+            in_background(self._name, lambda: _run_all(jobs))
         self._jobs.put(job)
 
     def join(self) -> None:

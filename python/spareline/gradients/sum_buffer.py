@@ -15,7 +15,8 @@ import weakref
 from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from functools import partial
 
 import numpy as np
 import torch
@@ -24,9 +25,12 @@ from torch import Tensor
 from spareline import _native
 from spareline.gradients.bucketing import Bucketing
 from spareline.gradients.pinned import pinned_bytes
-from spareline.gradients.stream import Event, SideStream
+from spareline.gradients.stream import Event, SideStream, Worker
 from spareline.gradients.views import Views
 from spareline.tensors import storage_address
+
+#: Takes the offset and the bytes of a range of the sum.
+Show = Callable[[int, np.ndarray], object]
 
 # Cutting a slice into one block for each group rounds its length up by less than this.
 _GROUPS_MAX = 4096
@@ -57,6 +61,7 @@ class SumBuffer:
         #: The ranges that `show_final` has not shown, each with the event that ends its copy.
         self._unshown: deque[tuple[int, np.ndarray, Event]] = deque()
         self._unshown_lock = threading.Lock()
+        self._copy_waiter = Worker("copies")
         self.scratch_floats = bucketing.slice_floats + _GROUPS_MAX
         # The warm-up sends nothing during its pass, but must run with the memory for that taken.
         self._scratch = [self._new_scratch()]
@@ -140,11 +145,12 @@ class SumBuffer:
             with self._copy_stream.as_current():
                 for part in self._needed_by_host(start, stop):
                     self._block[part].copy_(self._on_gpu[part], non_blocking=True)
-        is_copied = self._copy_stream.record()
-        self._unshown.append((start, self._block[start:stop].numpy(), is_copied))
+        is_copied = self._copy_stream.record(is_blocking=True)
+        with self._unshown_lock:
+            self._unshown.append((start, self._block[start:stop].numpy(), is_copied))
         return is_copied
 
-    def show_final(self, show: Callable[[int, np.ndarray], object]) -> None:
+    def show_final(self, show: Show) -> None:
         """Calls `show` with each new range that has reached host memory, and with its offset.
 
         The host then stores most of the sum during the backward pass. Any thread may call this.
@@ -152,6 +158,18 @@ class SumBuffer:
         with self._unshown_lock:
             while self._unshown and ((event := self._unshown[0][2]) is None or event.query()):
                 show(*self._unshown.popleft()[:2])
+
+    def show_when_copied(self, show: Show) -> None:
+        """As `show_final`, but on a GPU another thread does it, once the latest copy has ended."""
+        with self._unshown_lock:
+            is_copied = self._unshown[-1][2] if self._unshown else None
+        if is_copied is None:
+            self.show_final(show)
+        else:
+            self._copy_waiter.put(partial(self._show_until, is_copied, show))
+
+    def close(self) -> None:
+        self._copy_waiter.close()
 
     def hand_over(self, *, is_staged: bool = True) -> _native.Bytes:
         """Lends the finished sum to the host, which may keep it for steps. Then it comes back.
@@ -199,6 +217,22 @@ class SumBuffer:
         self._block = None
         self._free.append(block)
         return self._staging(block).copy_(block)
+
+    def _show_until(self, is_copied: torch.cuda.Event, show: Show) -> None:
+        """A later range may be another round's, which would never hear of it if `show` did."""
+
+        def is_unshown() -> bool:
+            return any(it[2] is is_copied for it in self._unshown)
+
+        with self._unshown_lock:
+            if not is_unshown():
+                return
+        # The loop's thread meets a GPU's error by itself.
+        with suppress(RuntimeError), self._copy_stream.as_current():
+            is_copied.synchronize()
+            with self._unshown_lock:
+                while is_unshown():
+                    show(*self._unshown.popleft()[:2])
 
     def _needed_by_host(self, start: int, stop: int) -> Iterator[slice]:
         edges = [start, stop]
