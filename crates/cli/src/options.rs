@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, ffi::OsString, path::PathBuf};
 
 use clap::builder::BoolishValueParser;
-use spareline_coordinator::admin::{Addressee, Client};
+use spareline_coordinator::{
+    RunAtRest,
+    admin::{Addressee, Client},
+};
 use spareline_net::{Network, Role, Security};
 use spareline_protocol::{ConfigFile, Refusal};
 
@@ -24,6 +27,20 @@ pub struct Cluster {
     /// Let nodes listen beyond loopback without credentials: whoever reaches them controls the run
     #[arg(long, env = "SPARELINE_INSECURE_NETWORK", value_parser = BoolishValueParser::new())]
     pub insecure_network: bool,
+}
+
+/// The folder that a command reads in place of asking the coordinators.
+#[derive(Clone, Debug, clap::Args)]
+pub struct AtRest {
+    /// Read a stopped run from its folder, or from a coordinator's, and ask no coordinator
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+}
+
+impl AtRest {
+    pub fn read(&self) -> Result<Option<RunAtRest>, Refusal> {
+        self.dir.as_deref().map(RunAtRest::read).transpose()
+    }
 }
 
 /// The training script, and how Python starts it.

@@ -22,6 +22,8 @@ const ROWS_MAX: usize = 20;
 pub struct Args {
     #[command(flatten)]
     cluster: options::Cluster,
+    #[command(flatten)]
+    at_rest: options::AtRest,
     /// List every machine, not only the 20 worst
     #[arg(long)]
     all: bool,
@@ -71,9 +73,12 @@ impl Row {
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
-    let status = runtime::block_on(async {
-        Ok(args.cluster.client()?.current_status(Detail::Hosts).await?)
-    })?;
+    let status = match args.at_rest.read()? {
+        Some(run) => run.status,
+        None => runtime::block_on(async {
+            Ok(args.cluster.client()?.current_status(Detail::Hosts).await?)
+        })?,
+    };
     let (mut rows, mut out) = (rows(&status), io::stdout().lock());
     let count = rows.len();
     if !args.all {

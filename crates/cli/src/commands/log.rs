@@ -16,10 +16,13 @@ use crate::{exit::Exit, options, runtime};
 #[command(after_help = "\
 Examples:
   spareline log --config run.toml
+  spareline log --dir runs/gpt
   spareline log --config run.toml --json > steps.jsonl")]
 pub struct Args {
     #[command(flatten)]
     cluster: options::Cluster,
+    #[command(flatten)]
+    at_rest: options::AtRest,
     /// Print one line of JSON for each step, with `step` and `groups`
     #[arg(long)]
     json: bool,
@@ -27,16 +30,20 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     let mut out = BufWriter::new(io::stdout().lock());
-    runtime::block_on(async {
-        let client = args.cluster.client()?;
-        let spans = client.log().await?;
-        if args.json {
-            write_steps(&spans, &mut out)?;
-        } else {
-            write_text(&spans, &client.status(Detail::Hosts).await?.evictions, &mut out)?;
-        }
-        Ok(())
-    })?;
+    let (spans, evictions) = match args.at_rest.read()? {
+        Some(run) => (run.spans, run.status.evictions),
+        None => runtime::block_on(async {
+            let client = args.cluster.client()?;
+            let spans = client.log().await?;
+            let status = if args.json { None } else { Some(client.status(Detail::Hosts).await?) };
+            Ok((spans, status.map(|it| it.evictions).unwrap_or_default()))
+        })?,
+    };
+    if args.json {
+        write_steps(&spans, &mut out)?;
+    } else {
+        write_text(&spans, &evictions, &mut out)?;
+    }
     out.flush()?;
     Ok(Exit::Success)
 }

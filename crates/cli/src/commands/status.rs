@@ -22,15 +22,18 @@ const EVICTIONS_SHOWN: usize = 3;
 #[command(after_help = "\
 Examples:
   spareline status --config run.toml --watch
+  spareline status --dir runs/gpt
   spareline status --coordinators 10.0.0.1:7400,10.0.0.2:7400 --json")]
 pub struct Args {
     #[command(flatten)]
     cluster: options::Cluster,
+    #[command(flatten)]
+    at_rest: options::AtRest,
     /// Print everything as one line of JSON
     #[arg(long)]
     json: bool,
     /// Show it again every second
-    #[arg(long)]
+    #[arg(long, conflicts_with = "dir")]
     watch: bool,
     /// List every host, not only those in trouble
     #[arg(long)]
@@ -38,6 +41,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
+    if let Some(run) = args.at_rest.read()? {
+        writeln!(io::stdout(), "{}", args.show(&run.status))?;
+        return Ok(Exit::Success);
+    }
     runtime::block_on(async {
         let client = args.cluster.client()?;
         if !args.watch {
@@ -64,12 +71,15 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
 
 impl Args {
     async fn fetch(&self, client: &Client) -> Result<String, Error> {
-        let status = client.status(Detail::Hosts).await?;
-        Ok(if self.json {
-            serde_json::to_string(&status).expect("a status has only string keys")
+        Ok(self.show(&client.status(Detail::Hosts).await?))
+    }
+
+    fn show(&self, status: &Status) -> String {
+        if self.json {
+            serde_json::to_string(status).expect("a status has only string keys")
         } else {
-            render(&status, self.hosts)
-        })
+            render(status, self.hosts)
+        }
     }
 }
 
@@ -114,7 +124,7 @@ fn render(status: &Status, all_hosts: bool) -> String {
     lines.join("\n")
 }
 
-fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 10] {
+fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 11] {
     let staleness = if status.current {
         String::new()
     } else {
@@ -157,6 +167,7 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 1
     [
         ("run", vec![format!("{}{staleness}", status.run)]),
         ("step", vec![step.into_iter().flatten().collect::<Vec<_>>().join(", ")]),
+        ("goodput", Vec::from_iter(describe_goodput(status))),
         (
             "groups",
             vec![format!(
@@ -194,6 +205,23 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 1
                 .collect(),
         ),
     ]
+}
+
+/// The share of the run's time that was not lost, and what the rest was lost to.
+fn describe_goodput(Status { totals, .. }: &Status) -> Option<String> {
+    let time = |seconds: f64| match seconds {
+        ..120.0 => format!("{seconds:.1} s"),
+        ..7200.0 => format!("{:.1} min", seconds / 60.0),
+        _ => format!("{:.1} h", seconds / 3600.0),
+    };
+    let kept = format!("{:.1}% of {}", 100.0 * totals.goodput()?, time(totals.watched_s));
+    let losses = totals.lost_to.by_cause().into_iter().filter(|&(_, seconds)| seconds >= 0.05);
+    let losses =
+        losses.map(|(cause, seconds)| format!("{} {}", cause.replace('_', " "), time(seconds)));
+    Some(match Vec::from_iter(losses).join(", ") {
+        losses if losses.is_empty() => kept,
+        losses => format!("{kept}; lost: {losses}"),
+    })
 }
 
 /// What has been skipped and checked, if anything has.
@@ -287,12 +315,16 @@ mod tests {
             }],
             ..Status::default()
         };
+        let totals = &mut status.totals;
+        (totals.watched_s, totals.lost_s) = (600.0, 15.0);
+        (totals.lost_to.stalled, totals.lost_to.absent_groups) = (3.0, 12.0);
         status.checkpoints.disks = TierStatus { step: Some(Step(100)), age_steps: 20 };
         insta::assert_snapshot!(console::strip_ansi_codes(&render(&status, false)), @r"
         reduced: 2 of 3 groups train on, without g2
 
         run          gpt
         step         120, durable up to 0, 0.200 s a step
+        goodput      97.5% of 10.0 min; lost: stalled 3.0 s, absent groups 12.0 s
         groups       2 of 3 in generation 2; pauses below 2
         coordinators c0 leader (10.0.0.1:7400)
         checkpoints  disks: step 100, 20 behind

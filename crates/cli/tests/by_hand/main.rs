@@ -1,5 +1,6 @@
 //! What an operator does by hand: starting nodes, and all the commands of docs/RUNBOOK.md.
 
+mod at_rest;
 mod audit;
 mod bad_input;
 mod changes;

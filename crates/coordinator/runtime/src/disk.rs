@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    panic::catch_unwind,
+    panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
     sync::{Arc, Weak},
     thread,
@@ -261,10 +261,14 @@ fn load(path: &Path) -> Result<(Database, SavedLog), OpenError> {
         Some(other) => return Err(OpenError::OtherFormat(other_format(path, other))),
         None => write_single(&database, FORMAT, &FORMAT_VERSION)?,
     }
-    let transaction = database.begin_read()?;
+    let saved = read_log(&database.begin_read()?)?;
+    Ok((database, saved))
+}
+
+fn read_log(transaction: &redb::ReadTransaction) -> Result<SavedLog, redb::Error> {
     let mut image = Image {
-        state: read_single(&transaction, STATE)?.unwrap_or_default(),
-        snapshot: read_snapshot(&transaction)?,
+        state: read_single(transaction, STATE)?.unwrap_or_default(),
+        snapshot: read_snapshot(transaction)?,
         entries: Vec::new(),
     };
     match transaction.open_table(ENTRIES) {
@@ -276,16 +280,14 @@ fn load(path: &Path) -> Result<(Database, SavedLog), OpenError> {
         }
     }
     if !image.is_well_formed() {
-        return Err(damaged("its entries do not form a log").into());
+        return Err(damaged("its entries do not form a log"));
     }
-    let label = read_single(&transaction, LABEL)?;
-    drop(transaction);
-    Ok((database, SavedLog { image, label }))
+    Ok(SavedLog { image, label: read_single(transaction, LABEL)? })
 }
 
 /// Refuses a log of another format, and changes nothing. Any other trouble is left to [`Disk::open`].
 pub fn check_format(folder: &Path) -> Result<(), Refusal> {
-    match peek(folder, FORMAT) {
+    match peek_single(folder, FORMAT) {
         Some(format) if format != FORMAT_VERSION => Err(other_format(&folder.join(FILE), format)),
         _ => Ok(()),
     }
@@ -293,18 +295,31 @@ pub fn check_format(folder: &Path) -> Result<(), Refusal> {
 
 /// Whether the folder has the log of a run that began from a checkpoint. It changes nothing.
 pub fn has_logged_origin(folder: &Path) -> bool {
-    peek(folder, LABEL).is_some_and(|label: RunLabel| label.spec.origin.is_some())
+    peek_single(folder, LABEL).is_some_and(|label: RunLabel| label.spec.origin.is_some())
 }
 
-/// Reads a value of the log, if it can. Opening a file would repair it, so this opens a copy in memory.
-fn peek<T: DeserializeOwned>(folder: &Path, table: Single) -> Option<T> {
+/// The whole log, if it can be read. It changes nothing.
+pub fn peek_log(folder: &Path) -> Option<SavedLog> {
+    peek(folder, Database::builder().set_check_integrity_on_open(true), read_log)
+}
+
+fn peek_single<T: DeserializeOwned>(folder: &Path, table: Single) -> Option<T> {
+    peek(folder, &Database::builder(), |it| read_single(it, table))?
+}
+
+/// Reads from the log, if it can. Opening a file would repair it, so this opens a copy in memory.
+fn peek<T>(
+    folder: &Path,
+    builder: &redb::Builder,
+    read: impl Fn(&redb::ReadTransaction) -> Result<T, redb::Error>,
+) -> Option<T> {
     let read = || -> Result<_, redb::Error> {
         let (bytes, copy) = (fs::read(folder.join(FILE))?, InMemoryBackend::new());
         copy.set_len(bytes.len() as u64)?;
         copy.write(0, &bytes)?;
-        read_single(&Database::builder().create_with_backend(copy)?.begin_read()?, table)
+        read(&builder.create_with_backend(copy)?.begin_read()?)
     };
-    catch_unwind(read).ok()?.ok()?
+    catch_unwind(AssertUnwindSafe(read)).ok()?.ok()
 }
 
 fn other_format(path: &Path, format: u32) -> Refusal {

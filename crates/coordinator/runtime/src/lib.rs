@@ -15,6 +15,7 @@
 #![warn(missing_docs)]
 
 pub mod admin;
+mod at_rest;
 mod connection_limit;
 mod contain;
 mod disk;
@@ -29,11 +30,13 @@ mod machine_claims;
 mod peers;
 mod place;
 mod recorder;
+mod saved_totals;
 mod secured;
 mod server;
 mod store_watch;
 mod upgrade;
 
+pub use at_rest::RunAtRest;
 #[cfg(fuzzing)]
 pub use disk::Disk;
 pub use disk::has_logged_origin;

@@ -13,7 +13,7 @@ use spareline_node::{Event, History, ShardCopies};
 use spareline_protocol::{Ending, HostId, LogId, PlanEvent, Step};
 use tracing::{debug, error, info, warn};
 
-use crate::contain::contain;
+use crate::{contain::contain, saved_totals::SavedTotals};
 
 pub struct Recorder {
     pub timeline: Timeline,
@@ -21,6 +21,9 @@ pub struct Recorder {
     history: History,
     /// Entries up to this index were applied before the restart, so they are not logged again.
     known_index: u64,
+    /// What an earlier process has counted, and the last entry that the timeline has counted since.
+    inherited: SavedTotals,
+    counted_until: LogId,
     is_store_failing: bool,
 }
 
@@ -31,13 +34,17 @@ impl Recorder {
             durations: Durations::default(),
             history,
             known_index: 0,
+            inherited: SavedTotals::default(),
+            counted_until: LogId::default(),
             is_store_failing: false,
         }
     }
 
     /// Call this before the log is applied again from its snapshot.
-    pub fn begin(&mut self, known_index: u64) {
+    pub fn begin(&mut self, known_index: u64, inherited: SavedTotals) {
         (self.timeline, self.known_index) = (Timeline::default(), known_index);
+        (self.inherited, self.counted_until) = (inherited, inherited.log_id);
+        self.timeline.totals = inherited.totals;
     }
 
     pub fn record(&mut self, run_state: &RunState, log_id: LogId, unix_ms: u64, change: &Change) {
@@ -51,6 +58,14 @@ impl Recorder {
         }
         let t = unix_ms as f64 / 1000.0;
         self.with_timeline(|timeline| timeline.observe(run_state, log_id.term, t, change));
+        self.counted_until = self.counted_until.max(log_id);
+        if log_id <= self.inherited.log_id {
+            self.timeline.totals = self.inherited.totals;
+        }
+    }
+
+    pub fn totals(&self) -> SavedTotals {
+        SavedTotals { log_id: self.counted_until, totals: self.timeline.totals }
     }
 
     /// The timeline until `t`.
@@ -250,6 +265,36 @@ mod tests {
     use spareline_protocol::RunSpec;
 
     use super::*;
+
+    #[test]
+    fn a_restart_counts_no_entry_twice_and_forgets_none_from_before_the_snapshot() {
+        let rig = Rig::new(RunSpec::default(), 1.0);
+        let record = |recorder: &mut Recorder, steps: std::ops::RangeInclusive<u64>| {
+            for step in steps {
+                let change = Change::Committed {
+                    step: Step(step),
+                    groups: [spareline_protocol::GroupId(0)].into_iter().collect(),
+                    group_count: 2,
+                    batches: 1,
+                    loss: None,
+                    evaluated: Default::default(),
+                };
+                recorder.record(
+                    &rig.run_state,
+                    LogId { term: 1, index: step },
+                    step * 1000,
+                    &change,
+                );
+            }
+        };
+        let [mut first, mut second] = [(); 2].map(|()| Recorder::new(History::open(None).unwrap()));
+        record(&mut first, 1..=12);
+        second.begin(15, first.totals());
+        record(&mut first, 13..=20);
+        record(&mut second, 10..=20);
+        assert_eq!(second.totals().totals, first.totals().totals);
+        assert_eq!(first.totals().totals.lost_to.absent_groups, 9.5);
+    }
 
     #[test]
     fn a_change_that_makes_the_observers_panic_does_not_end_the_coordinator() {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use spareline_consensus::{Image, Write};
 use spareline_coordinator_core::machine::{Coordinator, ReplicatedState};
 use spareline_node::{Hooks, write_atomically};
-use spareline_protocol::{Refusal, RunSpec};
+use spareline_protocol::{Refusal, RunId, RunSpec};
 
 use crate::disk::{self, Disk, OpenError, RunLabel, SavedLog};
 
@@ -74,6 +74,11 @@ pub fn check_upgrade(folder: &Path) -> Result<(), Refusal> {
         Err(OpenError::OtherFormat(why)) => Err(why),
         Err(OpenError::Disk(_)) => Err(refusal),
     })
+}
+
+/// The result of the whole log, if the folder has a sound file.
+pub fn stopped_state(folder: &Path) -> Option<(RunId, ReplicatedState)> {
+    read(&folder.join(FILE)).ok().map(|it| (it.label.run, it.state.upgraded()))
 }
 
 fn read(path: &Path) -> Result<StoppedRun<ReplicatedState>, OpenError> {

@@ -54,6 +54,26 @@ impl ReplicatedState {
         }
     }
 
+    /// The result of those entries of a saved log that it knows to have committed. `observe` gets
+    /// each of their changes, with the entry's ID and its time in Unix milliseconds.
+    pub fn committed_in(
+        image: &Image,
+        mut observe: impl FnMut(&RunState, LogId, u64, &Change),
+    ) -> Self {
+        let snapshot = Some(&image.snapshot.data).filter(|it| !it.is_empty());
+        let mut state = snapshot.map(|it| Self::decode(it)).unwrap_or_default();
+        let committed = image.entries.iter().take_while(|it| it.log_id.index <= image.state.commit);
+        // Raft's own entries have no data.
+        for entry in committed.filter(|it| !it.data.is_empty()) {
+            let stamped @ StampedEntry { unix_ms, .. } = StampedEntry::decode(&entry.data);
+            let changes = state.apply(entry.log_id, stamped);
+            if let Some(run_state) = &state.run_state {
+                changes.iter().for_each(|it| observe(run_state, entry.log_id, unix_ms, it));
+            }
+        }
+        state
+    }
+
     /// `None` until the log's first entry has been applied.
     pub fn run_state(&self) -> Option<&RunState> {
         self.run_state.as_ref()

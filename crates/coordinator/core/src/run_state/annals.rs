@@ -19,6 +19,9 @@ pub struct Annals {
     steps: BTreeMap<Step, u64>,
     by_cause: Vec<(Cause, u64)>,
     by_host: BTreeMap<HostId, u32>,
+    /// The samples of all committed steps, those that were taken back later included.
+    #[serde(default)]
+    pub samples: u64,
 }
 
 /// What goes with a [`FaultRecord`].

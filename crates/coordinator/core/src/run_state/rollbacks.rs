@@ -279,6 +279,7 @@ impl RunState {
         };
         it.passes.extract_if(..steps.first_digested(), |&step, _| !begins_replay(step)).count();
         self.steps.note_samples(samples);
+        self.annals.samples = self.annals.samples.saturating_add(samples);
     }
 
     /// Call this with the consequences of every entry.

@@ -69,20 +69,13 @@ impl StatusBuilder<'_> {
         let mut status = Status {
             coordinator: name(self.me),
             current: self.current,
-            run: spec.name.clone(),
-            groups: spec.groups,
-            initial_groups: spec.initial_groups(),
-            step_retry_s: spec.timeouts.step_retry.as_secs_f64(),
-            user_code_s: spec.timeouts.user_code.as_secs_f64(),
-            min_groups: spec.min_groups,
-            hosts_per_group: spec.hosts_per_group,
-            hosts_per_domain: spec.hosts_per_domain,
+            totals: self.timeline.totals,
             step_s: self.timeline.step_s(),
             since_commit_s: self.timeline.since_commit_s(self.unix_s),
             leader: leader.map(|leader| name(leader.0 as usize)),
             term: replica.as_ref().map_or(0, |replica| replica.term),
             coordinators: self.coordinators(replica.as_ref()),
-            ..Status::default()
+            ..of_spec(spec)
         };
         let gated = replica.as_ref().and_then(|replica| replica.gated.as_ref());
         status.has_no_log = matches!(gated, Some(Gated::NoLog { absent }) if absent.is_empty());
@@ -140,10 +133,7 @@ impl StatusBuilder<'_> {
         // This may keep only one group out, so it does not decide the state.
         let leader = coordinator.and_then(Coordinator::leader).zip(run_state);
         status.awaits_data |= leader.is_some_and(|(it, run_state)| it.has_stuck_stream(run_state));
-        status.is_success = status.state == State::Stopped
-            && status.checkpoints.shortfall(status.step).is_none()
-            && status.script_error.as_ref().or(status.end.trouble()).is_none()
-            && !status.end.is_pending();
+        status.is_success = is_success(&status);
         status
     }
 
@@ -357,6 +347,52 @@ impl StatusBuilder<'_> {
     }
 }
 
+/// The status by a saved log alone, with every host. `coordinator` is the one whose log it is.
+pub fn status_at_rest(coordinator: String, run_state: &RunState, timeline: &Timeline) -> Status {
+    let (totals, step_s, term) = (timeline.totals, timeline.step_s(), run_state.log_id().term);
+    let mut status = Status { coordinator, totals, step_s, term, ..of_spec(run_state.spec()) };
+    read_run_state(&mut status, run_state);
+    count_hosts(&mut status, run_state, None, Detail::Hosts);
+    while let Some(detail) = status.rest() {
+        let mut rest = Status::default();
+        count_hosts(&mut rest, run_state, None, detail);
+        assert!(status.add_rest(&rest), "every host that is counted is listed");
+    }
+    rank_machines(&mut status, run_state, None);
+    (status.state, status.summary, status.hint) = match run_state.phase() {
+        Phase::Ended(_) => of_run(&status, run_state),
+        _ => {
+            let summary = format!("the log ends without a stop, after step {}", status.step);
+            let hint = "the run was killed or is still going on, so a few more steps may have \
+                        committed; its coordinators know, once they run";
+            (State::Paused, summary, Some(hint.into()))
+        }
+    };
+    status.is_success = is_success(&status);
+    status
+}
+
+fn of_spec(spec: &RunSpec) -> Status {
+    Status {
+        run: spec.name.clone(),
+        groups: spec.groups,
+        initial_groups: spec.initial_groups(),
+        step_retry_s: spec.timeouts.step_retry.as_secs_f64(),
+        user_code_s: spec.timeouts.user_code.as_secs_f64(),
+        min_groups: spec.min_groups,
+        hosts_per_group: spec.hosts_per_group,
+        hosts_per_domain: spec.hosts_per_domain,
+        ..Status::default()
+    }
+}
+
+fn is_success(status: &Status) -> bool {
+    status.state == State::Stopped
+        && status.checkpoints.shortfall(status.step).is_none()
+        && status.script_error.as_ref().or(status.end.trouble()).is_none()
+        && !status.end.is_pending()
+}
+
 /// A checkpoint that an accepted loss or a move of the store may have cost.
 fn unseen_warning(run_state: &RunState) -> Option<String> {
     let mut unseen = run_state.catalog().iter().rev().filter(|it| !it.unseen_in.is_empty());
@@ -430,6 +466,7 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
     status.retries = run_state.reviews().back_offs;
     status.awaits_data = run_state.reviews().awaits_data && run_state.phase().is_working();
     status.checks = run_state.reviews().counts;
+    status.samples = run_state.annals().samples;
     status.evictions_by_cause = run_state.annals().faults_by_cause().to_vec();
     status.checkpoints = Checkpoints {
         every_steps: run_state.spec().checkpoint_every_steps,

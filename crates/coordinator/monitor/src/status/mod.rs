@@ -12,6 +12,7 @@ use spareline_protocol::{Generation, GroupId, Origin, PlanEvent, RunEnd, Slot, S
 use strum::{Display, IntoStaticStr, VariantArray};
 
 pub use self::profile::{Laggard, PhaseProfile, Profile, Reached, StepProfile, TimeUse, Timetable};
+use crate::timeline::Totals;
 
 /// One coordinator's view of the run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -126,6 +127,12 @@ pub struct Status {
     pub plan_events: Vec<PlanEvent>,
     /// How many updates the model has had. After a rewind it is less than `step`.
     pub updates: u64,
+    /// The samples in all committed steps, or 0 if the script does not count them.
+    #[serde(default)]
+    pub samples: u64,
+    /// The time that the run has trained for, and what part of that it has lost to each cause.
+    #[serde(default)]
+    pub totals: Totals,
     /// The number of groups of a resize that has not taken effect yet.
     pub wanted_groups: Option<u32>,
     /// Problems that an operator should know of, each in one sentence.

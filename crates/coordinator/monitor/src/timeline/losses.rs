@@ -1,11 +1,11 @@
 //! The lost time, by what the run was waiting for.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::incident::{Incident, PhaseKind};
 
 /// Seconds of the whole run's work. They add up to [`Totals::lost_s`](super::Totals::lost_s).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Losses {
     /// A step was late, while a fault was noticed or the step was redone.
     pub stalled: f64,

@@ -2,7 +2,7 @@
 //!
 //! It is built from the run state's changes and from the timestamps that leaders wrote on their
 //! entries, so all coordinators show the same timeline for the entries that they have applied. It
-//! decides nothing, and is not kept on disk.
+//! decides nothing. Only its totals are kept on disk, by the runtime.
 
 mod incident;
 mod losses;
@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 pub use incident::{Incident, IncidentPhase, PhaseKind};
 pub use losses::Losses;
 use pace::Pace;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 pub use series::{Point, Series};
 use spareline_coordinator_core::run_state::{Change, Review, RunState};
 use spareline_protocol::{
@@ -47,7 +47,11 @@ pub struct Timeline {
     /// Whether the previous change was a rewind, which causes the restore that follows it.
     just_rewound: bool,
     pace: Pace,
-    totals: Totals,
+    /// As of the last commit or hold. After a restart, the runtime puts the saved ones here.
+    pub totals: Totals,
+    /// These count only what this process has seen, so the saved totals make no jump in the chart.
+    plotted_batches: u64,
+    last_incident_id: u64,
     term: u64,
     now_t: f64,
     /// Added to the leaders' timestamps, so that time never runs backwards when a clock is set
@@ -55,8 +59,8 @@ pub struct Timeline {
     skew_s: f64,
 }
 
-/// What has happened while this coordinator watched.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+/// What has happened since the run began, but for entries that this coordinator has never had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Totals {
     /// The batches in committed steps.
     pub batches: u64,
@@ -284,8 +288,9 @@ impl Timeline {
         }
         self.retire();
         self.totals.batches += u64::from(batches);
+        self.plotted_batches += u64::from(batches);
         let goodput = self.totals.goodput().unwrap_or(1.0);
-        let point = Point { t: self.now_t, batches: self.totals.batches, goodput, loss };
+        let point = Point { t: self.now_t, batches: self.plotted_batches, goodput, loss };
         self.series.push(point, stall_s > 0.0);
         (self.last_commit, self.due_t) = (Some((step, point)), Some(self.now_t));
     }
@@ -400,7 +405,8 @@ impl Timeline {
             // was due.
             let started_t = self.now_t.min(due_t + step_s.unwrap_or(0.0));
             self.totals.incidents += 1;
-            let id = self.totals.incidents;
+            self.last_incident_id += 1;
+            let id = self.last_incident_id;
             let phases = vec![IncidentPhase { kind: PhaseKind::Stalled, started_t }];
             Incident { id, step, started_t, phases, ..Incident::default() }
         }));

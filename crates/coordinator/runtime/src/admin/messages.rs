@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use spareline_coordinator_core::run_state::{Catalog, SkippedBatch};
+use spareline_coordinator_core::run_state::{Catalog, RunState, SkippedBatch};
 use spareline_protocol::{
     ConfigFile, GroupId, IssuedCommand, LogId, PlanEvent, Refusal, RefusalKind, RunId, RunProgress,
     RunSpec, Step, Takes,
@@ -225,6 +225,43 @@ pub fn write_steps(log: &[Span], mut out: impl io::Write) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// The committed steps, as `spareline log` lists them.
+pub(crate) fn spans(run_state: &RunState) -> Vec<Span> {
+    let (steps, skipped) = (run_state.steps(), run_state.steps().skipped());
+    let changes = steps.spans().iter().map(|&(first, _)| first);
+    let skips = skipped.iter().map(|it| it.step).chain(steps.jumps().iter().copied());
+    let skips = skips.filter(|&step| step <= steps.last());
+    let firsts: std::collections::BTreeSet<_> = changes.chain(skips).collect();
+    let lasts = firsts.iter().skip(1).map(|next| next.previous()).chain([steps.last()]);
+    let span = |(&first, last)| {
+        let from = &skipped[skipped.partition_point(|it| it.step < first)..];
+        let reached = steps.jumps().get(&first).map_or(vec![], |&it| run_state.batches_after(it));
+        let made_up = |group| {
+            steps.made_up(first).iter().rfind(|it| it.of.0 == group).map_or(0, |it| it.ahead)
+        };
+        Span {
+            first,
+            t: run_state.annals().time_of(first),
+            last,
+            groups: steps.groups(first).into_iter().flat_map(|groups| groups.iter()).collect(),
+            events: run_state
+                .plan_events()
+                .iter()
+                .filter(|it| (first..=last).contains(&it.step))
+                .copied()
+                .collect(),
+            skipped: from.iter().copied().take_while(|it| it.step == first).collect(),
+            batches: (0..).zip(reached).map(|(it, count)| count - made_up(it)).collect(),
+            made_up: steps.made_up(first).iter().map(|it| (it.of, it.ahead)).collect(),
+            redone_steps: steps
+                .rollbacks()
+                .find(|it| it.step == first)
+                .map(|it| run_state.redone_by(it)),
+        }
+    };
+    firsts.iter().zip(lasts).map(span).collect()
 }
 
 #[cfg(test)]

@@ -42,6 +42,7 @@ use crate::{
     links::OpenLinks,
     peers::Peers,
     recorder::Recorder,
+    saved_totals::SavedTotals,
     store_watch::StoreWatch,
     upgrade,
 };
@@ -216,12 +217,22 @@ impl Driver {
         // The last messages are still in their outboxes.
         yield_now().await;
         self.links.flush().await;
+        // An upgrade drops the log's entries.
+        if self.run_state().is_some_and(|it| it.ending().is_some()) {
+            self.save_totals();
+        }
         if let Ok(Instance { coordinator, .. }) = &self.instance
             && let Err(error) = upgrade::prepare(&self.dir, coordinator, &self.peers.names)
         {
             tracing::warn!("a later release could not go on from this folder: {error}");
         }
         Ok(())
+    }
+
+    fn save_totals(&self) {
+        if let Some(&run) = self.peers.run.get() {
+            self.recorder.totals().write(&self.dir, run);
+        }
     }
 
     fn remember_first_term(&mut self) {
@@ -349,7 +360,10 @@ impl Driver {
                 let evaluated_s = evaluated.unwrap_or_default().as_secs_f64();
                 drop(reply.send(self.recorder.snapshot(self.log_clock.unix_s(), evaluated_s)))
             }
-            Input::Snapshot(log_id, data) => self.feed(Event::Snapshot(log_id, data)).await,
+            Input::Snapshot(log_id, data) => {
+                self.save_totals();
+                self.feed(Event::Snapshot(log_id, data)).await
+            }
             Input::Signal(StopSignal::Interrupt) => self.begin_to_stop().await,
             Input::Signal(StopSignal::Terminate) if self.is_signalled() => {}
             Input::Signal(StopSignal::Terminate) => {
@@ -464,7 +478,8 @@ impl Driver {
             crate::first_origin::keep(&self.dir, &mut self.spec)?;
         }
         tracing::info!(entries = image.last().index, "opened the log");
-        self.recorder.begin(image.state.commit);
+        let totals = self.peers.run.get().map(|&run| SavedTotals::read(&self.dir, run));
+        self.recorder.begin(image.state.commit, totals.unwrap_or_default());
         self.log_clock = LogClock::new(image.state.commit);
         // Hosts send `LastSeen` only when they connect, and the new instance needs it. So their
         // connections are closed.

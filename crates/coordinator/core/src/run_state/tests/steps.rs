@@ -59,6 +59,7 @@ fn a_long_run_knows_how_many_samples_each_step_has_had() {
     }
     assert!(run_state.logged_passes(Step(2)).is_none());
     assert_eq!([2, 3, 5, 10_010].map(|it| run_state.size_of(Step(it)).samples), [2, 3, 4, 4]);
+    assert_eq!(run_state.annals().samples, 2 + 2 + 3 + 4 * 10_007);
 }
 
 #[test]
