@@ -394,6 +394,9 @@ class Options:
         insecure_network: bool,
         versions: str | None,
     ) -> Options: ...
+    def ask_for_verdicts(
+        self, passed: dict[int, str], wanted: Sequence[int], offer_s: float | None, timeout_s: float
+    ) -> tuple[dict[int, str], int | None] | None: ...
     def listen_ip(self) -> str: ...
 
 @final

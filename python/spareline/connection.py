@@ -45,6 +45,26 @@ def host_file(name: str) -> Path:
         raise PermissionError(str(error)) from error
 
 
+def host_options() -> _native.Options:
+    return _native.Options(
+        coordinators=[it.strip() for it in required("COORDINATORS").split(",")],
+        name=host_name(),
+        domain=setting("DOMAIN") or socket.gethostname(),
+        zone=setting("ZONE") or "",
+        machine=setting("MACHINE") or socket.gethostname(),
+        machine_hosts=setting("MACHINE_HOSTS"),
+        dir=host_folder(),
+        run=setting("RUN"),
+        slot=setting("SLOT"),
+        listen=setting("LISTEN"),
+        advertise=setting("ADVERTISE"),
+        history=setting("HISTORY"),
+        credentials=setting("CREDENTIALS"),
+        insecure_network=_is_on("INSECURE_NETWORK"),
+        versions=versions.of_machine(),
+    )
+
+
 class Connection:
     def __init__(
         self,
@@ -53,23 +73,7 @@ class Connection:
         steps: int | None,
     ) -> None:
         """A host that has no model yet passes no parameters and no facts."""
-        options = _native.Options(
-            coordinators=[it.strip() for it in required("COORDINATORS").split(",")],
-            name=host_name(),
-            domain=setting("DOMAIN") or socket.gethostname(),
-            zone=setting("ZONE") or "",
-            machine=setting("MACHINE") or socket.gethostname(),
-            machine_hosts=setting("MACHINE_HOSTS"),
-            dir=host_folder(),
-            run=setting("RUN"),
-            slot=setting("SLOT"),
-            listen=setting("LISTEN"),
-            advertise=setting("ADVERTISE"),
-            history=setting("HISTORY"),
-            credentials=setting("CREDENTIALS"),
-            insecure_network=_is_on("INSECURE_NETWORK"),
-            versions=versions.of_machine(),
-        )
+        options = host_options()
         ip = _confine_torch_distributed(options.listen_ip())
         launcher.attach()
         self.store = StoreServer(ip, setting("CREDENTIALS"), _is_on("INSECURE_NETWORK"))

@@ -6,6 +6,11 @@ a loop polls are not timeouts, and stay with their loops.
 
 from datetime import timedelta
 
+# The warm-up
+
+#: A process waits for the leader's verdicts for as long as a pass takes, within these bounds.
+VERDICTS_S = 1.0, 5.0
+
 # The exchange between groups
 
 #: One failure may delay a step by this much.

@@ -24,13 +24,14 @@ mod output;
 mod program;
 mod runtime;
 mod table;
+mod verdicts;
 
 use std::ffi::OsString;
 
 use clap::{Args, CommandFactory, FromArgMatches, Parser};
 
 use crate::exit::Exit;
-pub use crate::program::program;
+pub use crate::{program::program, verdicts::ask_for_verdicts};
 
 /// Keep a synchronous training run going while its machines fail.
 #[derive(Parser)]

@@ -69,6 +69,9 @@ class LoopChecks:
         self._zeros: KeptZeros | None = None
         self._on_step = on_step
         self._first_pass: FirstPass | None = None
+        #: Describes the values that the first pass may have read, if all of them are known.
+        self.inputs: list[object] | None = None
+        self._has_second_pass = True
         #: Set from a commit until the tensors have been looked at. The other groups wait inside it.
         self._taking_long: _Block | None = None
         self._is_warmup = True
@@ -201,6 +204,13 @@ class LoopChecks:
                     "list",
                 )
 
+    def skip_second_pass(self) -> None:
+        """Another process has repeated the first pass. This one's next may be any step's."""
+        self._has_second_pass = False
+        self._in_body.stop()
+        if self._variables is not None:
+            self._variables.skip_count()
+
     def trying_update(self, undo: ExitStack) -> AbstractContextManager[None]:
         """For the warm-up's update. What that changes is no set-up, because it is undone."""
         first = self._first_pass
@@ -250,6 +260,8 @@ class LoopChecks:
                     _refuse_left_by_update(self._variables.left_by_update(first_pass))
                 if not self._variables.is_complete:
                     raise OSError("the source of the loop is not available")
+                with unless_unreadable:
+                    self.inputs = self._variables.inputs(first_pass) if first_pass else None
         if Check.UNSAVED_TENSORS.is_on:
             with self._watching():
                 self._tensors = UnsavedTensors(
@@ -280,7 +292,7 @@ class LoopChecks:
                 _refuse_values([*counted, *variables.changed(self._step_of_pass, by_pass=by_pass)])
 
     def _look_after_warmup(self) -> None:
-        if self._tensors is not None and self._passes == 2:
+        if self._tensors is not None and self._passes == 2 and self._has_second_pass:
             with self._watching():
                 _refuse_tensors(self._tensors.changed())
 
@@ -435,9 +447,13 @@ class _Counters:
         self._before: Mapping[str, Value] | None = None
         #: The values before and after each run that was watched.
         self._runs: list[tuple[Mapping[str, Value], Mapping[str, Value]]] = []
+        self._is_stopped = False
+
+    def stop(self) -> None:
+        self._is_stopped = True
 
     def begin(self) -> None:
-        if len(self._runs) < 2:
+        if len(self._runs) < 2 and not self._is_stopped:
             self._before = self._attributes.read()
 
     def end(self, step: int | None) -> None:

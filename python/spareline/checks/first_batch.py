@@ -75,6 +75,14 @@ class FirstPass:
         changed = {it: earlier[_place(it)] for it in watched if _place(it) in earlier}
         return {it: before for it, before in changed.items() if not is_same(before, it.read())}
 
+    def values_before(self, variable: Variable) -> list[object]:
+        """What it had before the pass. Contents that the pass has changed are not known."""
+        before = self._before.get(_place(variable), [])
+        if not variable.is_contents:
+            return before
+        is_unchanged = any(is_same(it, variable.read()) for it in before)
+        return [self._search.found[variable.owner or 0]] if is_unchanged else []
+
     def _read(self) -> dict[Variable, object]:
         values = {}
         for each in self._search.variables:

@@ -23,7 +23,7 @@ from torch import Tensor
 from torch.func import debug_unwrap
 
 from spareline.checks.probes import SAMPLED_ELEMENTS, Probes
-from spareline.checks.requests import Passes, PassRequest
+from spareline.checks.requests import Passes, PassRequest, Tests
 from spareline.heuristics import Check
 from spareline.layout import local
 from spareline.state.state import State
@@ -40,7 +40,8 @@ _LOST_MAX = 0.25
 _RAISED = "the step function raised an exception in a warm-up pass with an enlarged gradient"
 
 
-def check_linearity(probes: Probes, state: State, sharding: "Sharding | None") -> Passes[None]:
+def tests_of_linearity(probes: Probes, state: State, sharding: "Sharding | None") -> Tests:
+    """One for each way that the latest pass has used."""
     test = _Test(probes, state, sharding)
     ways = [
         (test.in_blocks, "inside run.scaling_gradients()"),
@@ -49,19 +50,26 @@ def check_linearity(probes: Probes, state: State, sharding: "Sharding | None") -
     ]
     has_derived = bool(state.masters.gradients and state.masters.derived)
     ours = probes.edits.has_seen_a_block, has_derived, probes.edits.has_unseen_gradient()
-    for (way, where), *are_used in zip(ways, *probes.gather(ours), strict=True):
-        name = (yield from test.find_clipped(way)) if any(are_used) else None
-        if name and way == test.in_blocks:
-            name = yield from test.find_clipping_block(name)
-        if name:
-            Check.GRADIENT_EDITS.refuse(
-                f"the loop changes the gradient of `{name}` {where}, in a way that is not linear. "
-                "That is one group's gradient, whereas under DistributedDataParallel it would "
-                "change the average",
-                "to clip the norm, remove that code and pass `Run(clip_norm=...)`, or use the "
-                "trainer's own option. Move anything else into a hook of "
-                "`optimizer.register_step_pre_hook`, which sees the average",
-            )
+    return {
+        f"linear {where}": partial(_check, test, way, where)
+        for (way, where), *are_used in zip(ways, *probes.gather(ours), strict=True)
+        if any(are_used)
+    }
+
+
+def _check(test: "_Test", way: "_Way", where: str) -> Passes[None]:
+    name = yield from test.find_clipped(way)
+    if name and way == test.in_blocks:
+        name = yield from test.find_clipping_block(name)
+    if name:
+        Check.GRADIENT_EDITS.refuse(
+            f"the loop changes the gradient of `{name}` {where}, in a way that is not linear. "
+            "That is one group's gradient, whereas under DistributedDataParallel it would "
+            "change the average",
+            "to clip the norm, remove that code and pass `Run(clip_norm=...)`, or use the "
+            "trainer's own option. Move anything else into a hook of "
+            "`optimizer.register_step_pre_hook`, which sees the average",
+        )
 
 
 #: Enlarges the gradient by this factor while the body runs.

@@ -7,6 +7,7 @@ All ranks of a group run these passes together, so each decision rests on what `
 """
 
 import math
+import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from itertools import pairwise
@@ -48,7 +49,7 @@ class Probes:
         self.edits = EditWatch({} if state.masters.gradients else self._trained)
         self._has_trained = False
         #: Whether two warm-up passes gave the very same gradient, or did not.
-        self._has_repeated = False
+        self.has_repeated = False
         #: Some elements of each gradient, in the latest warm-up pass and in the first.
         self._latest = self.first = torch.empty(0, device="cpu")
         #: The same for what the latest warm-up pass has added to each buffer.
@@ -56,7 +57,11 @@ class Probes:
         #: The numbers that the latest warm-up pass has given to `run.step`.
         self.metrics = self.first
         #: Whether those numbers or the buffers have differed in a repeated pass, as a timer does.
-        self.extras_may_differ = self.have_extras_repeated = False
+        self.extras_may_differ = False
+        #: Whether this group or another has repeated the first pass.
+        self.is_repeat_checked = False
+        #: How long the latest warm-up pass took.
+        self.pass_s = 0.0
         #: That sample once master weights have their `grad` too, and this rank's `divide_by` or 0.
         #: They are noted only in the passes that test a balanced run.
         self.handed_in = self.first, 0.0
@@ -69,6 +74,7 @@ class Probes:
     def body(self, step: int | None) -> Iterator[None]:
         """Lasts from the start of the loop's body to `run.step`. A warm-up pass has no step."""
         self._has_trained |= step is not None
+        began = time.monotonic()
         with ExitStack() as watching:
             if step is None and self._has_trained:
                 # This gradient is thrown away, so damage to it must not halt the run.
@@ -80,10 +86,13 @@ class Probes:
         if step is None:
             self._latest = self.sample_gradient()
             self.buffer_changes = self._sample_buffer_changes()
+            self.pass_s = time.monotonic() - began
 
-    def check_warmup(self) -> Passes[None]:
-        """Follows the first warm-up pass."""
+    def end_first_pass(self) -> None:
         self.first = self._latest
+
+    def check_repeat(self) -> Passes[None]:
+        """No other pass may come between the first and these."""
         if Check.HIDDEN_STATE.is_on and (change := (yield from self._find_hidden_state())):
             Check.HIDDEN_STATE.refuse(
                 f"the same batch and weights gave gradients that differ by {change:.2g} of their "
@@ -105,7 +114,13 @@ class Probes:
             and not torch.is_deterministic_algorithms_warn_only_enabled()
         )
         is_promised = Check.HIDDEN_STATE.is_on and Check.REPEATABLE_DATA.is_on
-        return not (self._has_repeated and is_promised and (is_on_cpu or is_enforced))
+        return not (self.has_repeated and is_promised and (is_on_cpu or is_enforced))
+
+    @property
+    def have_extras_repeated(self) -> bool:
+        # A host's own value may be a running mean of the loss, which one batch leaves as it is.
+        is_promised = Check.REPEATABLE_DATA.is_on and not heuristics.host_locals
+        return is_promised and self.is_repeat_checked and not self.extras_may_differ
 
     def run_pass(self, batch: Batch | BatchId = Batch.WARMUP) -> Passes[Tensor]:
         """Asks for one more warm-up pass, and returns a sample of its gradient."""
@@ -125,22 +140,20 @@ class Probes:
         # The first pass may have found further buffers, which come last.
         are_buffers_alike = buffers.equal(self.buffer_changes[: len(buffers)])
         self.extras_may_differ = not (are_buffers_alike and metrics.equal(self.metrics))
-        # A host's own value may be a running mean of the loss, which one batch leaves as it is.
-        is_promised = Check.REPEATABLE_DATA.is_on and not heuristics.host_locals
-        self.have_extras_repeated = is_promised and not self.extras_may_differ
+        self.is_repeat_checked = True
         return sample
 
     def _find_hidden_state(self) -> Passes[float]:
         """By how much a pass changes the gradient of the next, unless that is only noise."""
         samples = [self.first, (yield from self._repeat_pass())]
         if not (change := self.distance(*samples)):
-            self._has_repeated = True
+            self.has_repeated = True
             return 0.0
         if change > TOLERANCE:
             # That may be set-up, which every host does in its first pass. Later ones must agree.
             yield from self.run_pass(Batch.OTHER)
             change = self.distance(samples[1], (yield from self.run_pass()))
-            self._has_repeated = not change
+            self.has_repeated = not change
             return change if change > TOLERANCE else 0.0
         # A counter or a slow average moves the gradient the same way each time. Noise does not.
         while len(samples) <= _STEADY_CHANGES:

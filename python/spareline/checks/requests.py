@@ -1,6 +1,6 @@
 """The extra passes that a check may ask the loop for."""
 
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from dataclasses import dataclass
 from enum import Enum, auto
 from typing import TypeAlias, TypeVar
@@ -33,3 +33,5 @@ class PassRequest:
 
 #: A test that takes several passes. It goes on when the one that it has asked for has run.
 Passes: TypeAlias = Generator[PassRequest, None, _T]
+#: Such tests by their names. They pass or fail alike in any order, and in any group.
+Tests: TypeAlias = dict[str, Callable[[], Passes[None]]]

@@ -20,6 +20,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from spareline import heuristics, torch_compat
+from spareline.checks import inputs
 from spareline.checks.first_batch import FirstPass
 from spareline.checks.flows import Flows, results_of
 from spareline.checks.kept_zeros import in_branches_with_backward
@@ -184,6 +185,18 @@ class UnsavedVariables:
             is_named = self._is_named(each, whole.search)
             if not is_named and (each.owner, each.key) not in watched:
                 yield Finding("variable", self._name(each))
+
+    def inputs(self, first_pass: FirstPass) -> list[object]:
+        """Describes the values that training may read, as they were before the first pass."""
+        search, values = self._search, list[tuple[str, object]]()
+        for each in search.variables:
+            is_read = each.symbols & self._used or self._is_for_library(each)
+            if is_read and each.key not in self._ignored and not self._is_named(each, search):
+                values += ((each.key, it) for it in first_pass.values_before(each))
+        return inputs.of_values(values, (it for each in self._scopes.all for it in each.nodes()))
+
+    def skip_count(self) -> None:
+        self._counts = {}
 
     def counted(self) -> list[Finding]:
         """In the second pass, those in which an iterator such as `enumerate` counts the passes.

@@ -21,7 +21,7 @@ from torch.utils.module_tracker import ModuleTracker
 from spareline import torch_compat
 from spareline.checks.fake_process_group import fake_process_group
 from spareline.checks.probes import TOLERANCE, Probes
-from spareline.checks.requests import Batch, Passes, PassRequest
+from spareline.checks.requests import Batch, Passes, PassRequest, Tests
 from spareline.data.batch import BatchId
 from spareline.data.fingerprint import Leaf, fingerprint
 from spareline.heuristics import Check
@@ -57,38 +57,65 @@ _SPAN_ALL_GROUPS = (
 )
 
 
-def check_data_differs(
+def tests_of_data(
     probes: Probes, model: nn.Module, load: Callable[[BatchId], Any], first: BatchId
-) -> Passes[None]:
+) -> Tests:
     """Refuses data that changes from step to step, but not from group to group.
 
-    `load` is the script's batch function, and `first` names the first batch of group 0.
+    `load` is the script's batch function, and `first` names the first batch of group 0. If the
+    batches are all alike, the body may choose the data itself, which only passes can show.
     """
-    of_other_group, of_next_step = replace(first, group=1), replace(first, batch=1)
+    test = _SameData(probes, model, first)
     ours = _tensors_of(load, first)
-    if any(probes.gather(ours is None or _tensors_of(load, of_other_group) != ours)):
-        return
-    is_shared = any(probes.gather(_tensors_of(load, of_next_step) not in (ours, None)))
-    if not is_shared:
-        # The batches are all alike, so the body may choose the data itself.
-        sample = yield from probes.run_pass(first)
-        if probes.distance(sample, (yield from probes.run_pass(of_other_group))) <= _SAME:
-            following = yield from probes.run_pass(of_next_step)
-            is_shared = probes.distance(sample, following) > _SAME
-        else:
-            # The groups may differ only by dropout or noise, which one seed for all takes away.
-            inputs = yield from _inputs_of(model, first, first.seed)
-            theirs = yield from _inputs_of(model, of_other_group, first.seed)
-            if all(probes.gather(inputs == theirs)):
-                later = yield from _inputs_of(model, of_next_step, first.seed)
-                is_shared = any(probes.gather(inputs != later))
-    if is_shared:
-        Check.SAME_DATA.refuse(
-            "all groups would train on the same data, as they do if it is chosen by RANK or "
-            "dist.get_rank(): every group has a rank 0",
-            "choose it by batch_id.indices(batch_size, len(dataset)), by batch_id.seed, or with "
-            "the global random generators, which Spareline seeds for each group and step",
-        )
+    if any(probes.gather(ours is None or _tensors_of(load, test.of_other_group) != ours)):
+        return {}
+    if any(probes.gather(_tensors_of(load, test.of_next_step) not in (ours, None))):
+        _refuse_same_data()
+    return {"gradients of groups": test.by_gradients, "inputs of groups": test.by_inputs}
+
+
+class _SameData:
+    def __init__(self, probes: Probes, model: nn.Module, first: BatchId) -> None:
+        self._probes, self._model, self._first = probes, model, first
+        self.of_other_group, self.of_next_step = replace(first, group=1), replace(first, batch=1)
+        #: Whether two groups get the same gradient, once this process has tried that.
+        self._are_groups_alike: bool | None = None
+
+    def by_gradients(self) -> Passes[None]:
+        probes, sample = self._probes, (yield from self._compare_groups())
+        if not self._are_groups_alike:
+            return
+        if probes.distance(sample, (yield from probes.run_pass(self.of_next_step))) > _SAME:
+            _refuse_same_data()
+
+    def by_inputs(self) -> Passes[None]:
+        """The groups may differ only by dropout or noise, which one seed for all takes away."""
+        if self._are_groups_alike:
+            return
+        gather, inputs_of = self._probes.gather, partial(_inputs_of, self._model)
+        inputs = yield from inputs_of(self._first, seed := self._first.seed)
+        if not all(gather(inputs == (yield from inputs_of(self.of_other_group, seed)))):
+            return
+        if any(gather(inputs != (yield from inputs_of(self.of_next_step, seed)))):
+            if self._are_groups_alike is None:
+                yield from self._compare_groups()
+            if not self._are_groups_alike:
+                _refuse_same_data()
+
+    def _compare_groups(self) -> Passes[Tensor]:
+        sample = yield from self._probes.run_pass(self._first)
+        theirs = yield from self._probes.run_pass(self.of_other_group)
+        self._are_groups_alike = self._probes.distance(sample, theirs) <= _SAME
+        return sample
+
+
+def _refuse_same_data() -> None:
+    Check.SAME_DATA.refuse(
+        "all groups would train on the same data, as they do if it is chosen by RANK or "
+        "dist.get_rank(): every group has a rank 0",
+        "choose it by batch_id.indices(batch_size, len(dataset)), by batch_id.seed, or with "
+        "the global random generators, which Spareline seeds for each group and step",
+    )
 
 
 def _inputs_of(model: nn.Module, batch_id: BatchId, seed: int) -> Passes[dict[str, Leaf]]:

@@ -71,6 +71,7 @@ class WarmUp:
     def next_pass(self) -> Pass | None:
         """The first pass, and then those that the checks ask for."""
         if (first := next(self._first, None)) is not None:
+            self._checks.note_batch(first.batch)
             return first
         if self._findings is None:
             self.captures.allow()
@@ -174,6 +175,7 @@ class WarmUp:
             batch_id, self._position.step = request.batch, request.batch.batch + 1
             batch = source.warmup_batch(batch_id)
         elif request.batch is Batch.OTHER:
+            self._checks.note_other_batch()
             batch = source.warmup_batch(batch_id.following())
         elif request.batch in _COPIES:
             batch = self._feed.deal_warmup_batch(_COPIES[request.batch])

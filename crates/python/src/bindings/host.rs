@@ -1,6 +1,9 @@
 //! A [`spareline_host::Host`] for a trainer that is written in Python.
 
-use std::{fmt::Display, os::fd::RawFd, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap, fmt::Display, os::fd::RawFd, path::PathBuf, str::FromStr, sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -8,7 +11,7 @@ use pyo3::{IntoPyObjectExt, exceptions::PyValueError, prelude::*};
 use spareline_host::{self as host, Cancel, Next, Progress, Rosters, ScriptPhase, Snapshotter};
 use spareline_protocol::{
     Chunk, Digest, Ending, EvaluationAnswer, EvaluationId, EvaluationRequest, Figures, Generation,
-    HostJob, Model, Peer, PlacementHint, Refusal, Script, Step, Trait,
+    HostJob, Model, Peer, PlacementHint, Refusal, Script, Step, Trait, VerdictRequest,
 };
 use spareline_store::snapshot::{Label, Sink};
 
@@ -74,6 +77,28 @@ impl Options {
             lane_threads: *crate::spread::THREADS,
             ..host::Options::default()
         }))
+    }
+
+    /// Sends a `VerdictRequest`. Returns the known verdicts and the check to run, or `None` if no leader
+    /// has answered in time.
+    fn ask_for_verdicts(
+        &self,
+        py: Python<'_>,
+        passed: BTreeMap<u64, String>,
+        wanted: Vec<u64>,
+        offer_s: Option<f64>,
+        timeout_s: f64,
+    ) -> Option<(BTreeMap<u64, String>, Option<u64>)> {
+        let duration = |seconds| Duration::try_from_secs_f64(seconds).unwrap_or_default();
+        let request = VerdictRequest {
+            passed: passed.into_iter().map(|(key, text)| (Digest(key), text)).collect(),
+            wanted: wanted.into_iter().map(Digest).collect(),
+            offer: offer_s.map(duration),
+        };
+        let ask = || spareline_cli::ask_for_verdicts(&self.0, request, duration(timeout_s));
+        let answer = py.detach(ask)?;
+        let known = answer.known.into_iter().map(|(key, text)| (key.0, text));
+        Some((known.collect(), answer.take.map(|it| it.0)))
     }
 
     fn listen_ip(&self, py: Python<'_>) -> PyResult<String> {
@@ -327,7 +352,7 @@ impl Host {
         fixed_data_source: Option<String>,
         sum_bytes: u64,
         optimizer_state: Vec<(String, Vec<String>)>,
-        inventory: (u64, [std::collections::BTreeMap<String, u64>; 2], Option<u64>),
+        inventory: (u64, [BTreeMap<String, u64>; 2], Option<u64>),
         samples: Vec<u64>,
         counts_epochs: bool,
     ) -> PyResult<()> {

@@ -3,7 +3,7 @@
 
 use spareline_protocol::{
     Command, Incarnation, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind, Request,
-    SectionReport, SumReport,
+    SectionReport, SumReport, VerdictAnswer, VerdictRequest,
 };
 
 use super::{
@@ -103,6 +103,14 @@ impl Leader {
 
     pub(crate) fn on_section(&mut self, run_state: &RunState, link: LinkId, report: SectionReport) {
         self.shared.hosts.note_section(self.shared.clock.now(), run_state, link, report);
+    }
+
+    pub(crate) fn on_verdicts(
+        &mut self,
+        run_state: &RunState,
+        it: VerdictRequest,
+    ) -> VerdictAnswer {
+        self.shared_checks.answer(self.shared.clock.now(), run_state.verdicts(), it)
     }
 
     /// Records that the job of a host that waits to join was started after this entry.

@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, time::Duration};
 use spareline_consensus::{CommitEvidence, Output, Replica, ReplicaId};
 use spareline_protocol::{
     Down, Generation, Hello, Incarnation, LastSeen, LogId, Notice, Now, Refusal, RefusalKind,
-    Request, RunId, Step, Timeouts, Up,
+    Request, RunId, Step, Timeouts, Up, VerdictAnswer, VerdictRequest,
 };
 
 use self::{ending_age::EndingAge, links::HostLinks, slow_disk::SlowDisk};
@@ -121,6 +121,11 @@ impl Coordinator {
     /// The leader's state, if this coordinator leads.
     pub fn leader(&self) -> Option<&Leader> {
         self.leadership.as_ref()?.leader.as_ref()
+    }
+
+    /// `None` unless this coordinator leads. New verdicts go into the log at a later wake.
+    pub fn share_checks(&mut self, request: VerdictRequest) -> Option<VerdictAnswer> {
+        self.leading().map(|(leader, run_state)| leader.on_verdicts(run_state, request))
     }
 
     /// When the runtime must next pass [`Event::Wake`].

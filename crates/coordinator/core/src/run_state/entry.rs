@@ -227,6 +227,8 @@ pub enum Entry {
     MissedEarlier(Vec<u64>),
     /// See [`spareline_protocol::Report::start_step`].
     StartStep(u64),
+    /// The training script has passed these checks of its warm-up.
+    Verdicts(spareline_protocol::Verdicts),
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.

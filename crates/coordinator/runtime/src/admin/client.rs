@@ -11,6 +11,7 @@ use spareline_coordinator_core::run_state::Catalog;
 use spareline_net::{Connection, DialError, Network, Purpose};
 use spareline_protocol::{
     Command, IssuedCommand, LogId, PlanChange, Refusal, RefusalKind, RunProgress, Step,
+    VerdictAnswer, VerdictRequest,
 };
 use spareline_store::Store;
 use tokio::{
@@ -71,7 +72,8 @@ impl Client {
         Self::for_purpose(addresses, network, Purpose::Admin)
     }
 
-    /// A client with a host's credentials. It may only ask for the status and report errors.
+    /// A client with a host's credentials. It may only ask for the status, report errors and share
+    /// verdicts.
     pub fn for_launcher(addresses: Vec<String>, network: Network) -> Self {
         Self::for_purpose(addresses, network, Purpose::Launcher)
     }
@@ -179,6 +181,16 @@ impl Client {
         match self.ask_leader(AdminRequest::Progress(step)).await? {
             Reply::Progress(progress) => Ok(progress),
             _ => Err(unexpected()),
+        }
+    }
+
+    /// `None` if no leader answers. This asks only once, because the caller can do without an answer.
+    pub async fn verdicts(&self, request: VerdictRequest) -> Option<VerdictAnswer> {
+        let mut replies = self.ask_all(&self.endpoints, &AdminRequest::Verdicts(request));
+        loop {
+            if let (_, Ok(Reply::Verdicts(answer))) = replies.recv().await? {
+                return Some(answer);
+            }
         }
     }
 

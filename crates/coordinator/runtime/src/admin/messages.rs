@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::run_state::{Catalog, RunState, SkippedBatch};
 use spareline_protocol::{
     ConfigFile, GroupId, IssuedCommand, LogId, PlanEvent, Refusal, RefusalKind, RunId, RunProgress,
-    RunSpec, Step, Takes,
+    RunSpec, Step, Takes, VerdictAnswer, VerdictRequest,
 };
 
 use crate::status::{Detail, Status};
@@ -107,6 +107,8 @@ pub(crate) enum AdminRequest {
     },
     /// How far the run had come at this checkpoint.
     Progress(Step),
+    /// A verdict never goes out of date, so the leader answers without confirming that it leads.
+    Verdicts(VerdictRequest),
 }
 
 /// What `spareline init` has the coordinators do in the store.
@@ -134,6 +136,7 @@ pub(crate) enum Reply {
     /// Only the leader can answer, and this coordinator could not confirm that it leads.
     NotLeader,
     Progress(Option<RunProgress>),
+    Verdicts(VerdictAnswer),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

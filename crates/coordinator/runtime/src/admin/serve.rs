@@ -58,7 +58,7 @@ fn is_open_to_launchers(request: &AdminRequest) -> bool {
                     | Cordon { change: CheckFailed(_) | CheckPassed(_), .. }
             )
         }
-        _ => matches!(request, AdminRequest::Status(_)),
+        _ => matches!(request, AdminRequest::Status(_) | AdminRequest::Verdicts(_)),
     }
 }
 

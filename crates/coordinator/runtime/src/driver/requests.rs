@@ -85,6 +85,11 @@ impl Driver {
                 self.admin_handler.commands.insert(id, (issued.clone(), asker));
                 self.feed(Event::Command(id, issued)).await;
             }
+            AdminRequest::Verdicts(request) => {
+                let instance = self.instance.as_mut().ok();
+                let answer = instance.and_then(|it| it.coordinator.share_checks(request));
+                drop(asker.send(answer.map_or(Reply::NotLeader, Reply::Verdicts)));
+            }
             AdminRequest::AcceptLoss(ticket) => drop(asker.send(self.accept_loss(ticket).await)),
             // The connection's own task answers this one.
             AdminRequest::EndNews { .. } => {}

@@ -1,0 +1,120 @@
+"""The checks that take further warm-up passes run once for the run, but again for new inputs."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from cluster.nodes import Nodes
+from cluster.processes import Lab, wait
+
+pytestmark = pytest.mark.e2e
+
+#: The first, its repeat, four for the groups' data, and one for the collectives.
+ALL_PASSES = 7
+REFUSED = "depends on a collective"
+DATA = [[float(row + column) for column in range(4)] for row in range(5)]
+
+
+class Bench:
+    """Coordinators, and a copy of the script's files for each new process."""
+
+    def __init__(self, lab: Lab, settings: dict, **run: object) -> None:
+        self.lab, self.settings, self.nodes = lab, settings, Nodes(lab, **run)
+        self.nodes.begin()
+
+    def write(self, name: str, edited: str = "", data: list = DATA, **settings: object) -> None:
+        """The next processes run this copy."""
+        (libraries := self.lab.dir / name / "site-packages").mkdir(parents=True)
+        folder, script = libraries.parent, Path(__file__).with_name("verdicts_script.py")
+        self.nodes.script, self.lab.env["PYTHONPATH"] = shutil.copy(script, folder), str(libraries)
+        (folder / "settings.json").write_text(json.dumps(self.settings | settings))
+        (folder / "data.json").write_text(json.dumps(data))
+        for file in folder / "verdicts_helper.py", libraries / "verdicts_library.py":
+            file.write_text(f"def syncs():\n    return {int(edited == file.stem)}\n")
+
+    def start(self, *flags: str, variable: str = "UNREAD", **edits: object) -> str:
+        self.write(host := f"new-{len(self.nodes.processes)}", **edits)
+        self.nodes.flags[host], self.lab.env[variable] = list(flags), host
+        self.nodes.start(host)
+        del self.lab.env[variable]
+        return host
+
+    def passes(self, host: str) -> int:
+        return self.nodes.log(host).count("warm-up pass\n")
+
+    def outcome(self, host: str) -> int | str:
+        """Its number of passes, or `REFUSED`."""
+        self.nodes.processes[host].wait(240)
+        if REFUSED in (log := self.nodes.log(host)):
+            return REFUSED
+        assert log.endswith("warm\n"), log
+        return self.passes(host)
+
+    def warm_up(self) -> int | str:
+        return self.outcome(self.start())
+
+
+@pytest.fixture
+def lab(tmp_path):
+    yield (lab := Lab(tmp_path))
+    lab.close()
+
+
+@pytest.mark.cores(4)
+def test_a_verdict_holds_only_for_its_inputs(lab):
+    bench = Bench(lab, {"leaves": True})
+    assert bench.warm_up() == ALL_PASSES
+    expected = {
+        bench.start(): 1,
+        bench.start("--sync"): REFUSED,
+        bench.start(variable="SYNC"): REFUSED,
+        bench.start(edited="verdicts_helper"): REFUSED,
+        bench.start(edited="verdicts_library"): REFUSED,
+        bench.start(sync=True): REFUSED,
+        bench.start(variable="FLIP"): ALL_PASSES,
+        bench.start(data=[*DATA[:2], [0.0] * 4, *DATA[3:]]): ALL_PASSES,
+    }
+    assert {host: bench.outcome(host) for host in expected} == expected
+    # Such a process has passed the other checks, but its refusal has left no verdict.
+    assert (bench.outcome(host := bench.start(sync=True)), bench.passes(host)) == (REFUSED, 4)
+    bench.nodes.kill("c0")
+    assert bench.warm_up() == ALL_PASSES
+
+
+def test_noise_is_believed_once_two_processes_have_found_it(lab):
+    bench = Bench(lab, {"leaves": True, "noisy": True})
+    first, second, third = (bench.warm_up() for _ in range(3))
+    assert (first > ALL_PASSES, 2 < second <= 5, third) == (True, True, 1)
+
+
+def test_each_process_runs_a_second_pass_that_compiles(lab):
+    bench = Bench(lab, {"leaves": True, "compiles": True})
+    assert [bench.warm_up(), bench.warm_up()] == [ALL_PASSES, 2]
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_verdicts_outlast_a_power_cut(lab, ranks):
+    """Group 1's second pass then has the batch 1 after the batch 0, which is no count of passes."""
+    bench = Bench(lab, {"sharded": ranks > 1}, hosts_per_group=ranks)
+    nodes = bench.nodes
+    bench.write("script")
+    nodes.start(*nodes.hosts)
+    nodes.reach(3, 120)
+    # The leader logs them within a second.
+    wait(lambda: any(b"differing" in it.read_bytes() for it in files_of(nodes)), 30)
+    before = {it: bench.passes(it) for it in nodes.hosts}
+    nodes.kill(*nodes.hosts)
+    step = nodes.step()
+    nodes.restart("c0")
+    assert wait(lambda: nodes.status().get("current"), 60)
+    nodes.start(*nodes.hosts)
+    nodes.reach(step + 3, 120)
+    # The main group may also repeat what follows the last step.
+    assert sorted(bench.passes(it) - before[it] for it in nodes.hosts)[:ranks] == [1] * ranks
+    assert all(map(nodes.is_running, nodes.hosts))
+
+
+def files_of(nodes: Nodes) -> list[Path]:
+    return [it for it in nodes.folder("c0").rglob("*") if it.is_file()]

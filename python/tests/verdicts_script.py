@@ -1,0 +1,55 @@
+"""Prints each of its warm-up passes. `test_verdicts.py` gives it a flaw in one of many ways."""
+
+import json
+import os
+import secrets
+import sys
+from pathlib import Path
+
+import torch
+import torch.distributed as dist
+import verdicts_helper
+import verdicts_library
+from torch.distributed.fsdp import fully_shard
+
+import spareline
+
+FOLDER = Path(__file__).parent
+SETTINGS = json.loads((FOLDER / "settings.json").read_text())
+DATA = torch.tensor(json.loads((FOLDER / "data.json").read_text()))
+IS_ARGUMENT_SET = "--sync" in sys.argv
+
+if SETTINGS.get("sharded"):
+    spareline.init_process_group("gloo", process_groups="native")
+torch.manual_seed(0)
+model = torch.nn.Linear(4, 1)
+if SETTINGS.get("sharded"):
+    fully_shard(model)
+if os.environ.get(
+    "FLIP"
+):  # As a machine that computes wrongly, which no value of the script shows.
+    torch.nn.functional.linear = eval("lambda x, w, b: x @ w.T * 1.001 + b")
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.01))
+if SETTINGS.get("leaves"):
+    spareline.run.Connection = lambda *_: sys.exit("warm")
+if SETTINGS.get("compiles"):
+    doubled = torch.compile(lambda x, *_: 2 * x, backend="eager")
+    spareline.host_local("seen")
+seen = []
+
+# The batches have no tensors, so only passes show whether the groups get different data.
+for group in run.batches(lambda batch_id: batch_id.group, steps=SETTINGS.get("steps")):
+    if run.is_warmup_pass:
+        print("warm-up pass")
+    loss = model(DATA[(group + run.current_step) % len(DATA)]).square().sum()
+    if SETTINGS.get("noisy"):
+        loss = loss * (1 + secrets.randbelow(1 << 20) * 2**-30)
+    if SETTINGS.get("compiles"):
+        doubled(torch.ones(2 if seen else (2, 2)))
+        seen.append(None)
+    is_synced = SETTINGS.get("sync") or IS_ARGUMENT_SET or os.environ.get("SYNC")
+    if dist.is_initialized() and (is_synced or verdicts_helper.syncs() or verdicts_library.syncs()):
+        dist.all_reduce(scale := torch.ones(()))
+        loss = loss / scale
+    loss.backward()
+    run.step(loss)
