@@ -1,7 +1,7 @@
 //! Shares the checks of the warm-up out among the processes that start together, and logs their
 //! [verdicts](spareline_protocol::Verdicts).
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use spareline_protocol::{Digest, Now, VerdictAnswer, VerdictRequest};
 
@@ -9,14 +9,16 @@ use crate::run_state::{Entry, RunState, VerdictTable};
 
 /// With two, one slow or dying machine holds up nobody.
 const TAKERS_MAX: usize = 2;
+/// A second taker must begin within this part of its offer. A later one would only delay its own group.
+const LATE_PART: u32 = 8;
 /// A script that differs on every host brings new verdicts with each, which then share an entry.
 const ENTRY_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct SharedChecks {
     unlogged: VerdictTable,
-    /// Each check that a process has been told to run, and until when it counts as doing so.
-    taken: Vec<(Digest, Now)>,
+    /// Each check that a process has been told to run, and the time in which it counts as doing so.
+    taken: Vec<(Digest, Range<Now>)>,
     next_entry: Now,
 }
 
@@ -39,12 +41,15 @@ impl SharedChecks {
     }
 
     fn hand_out(&mut self, now: Now, missing: &[Digest], time: Duration) -> Option<Digest> {
-        self.taken.retain(|&(_, until)| now < until);
-        let takers = |key: &Digest| self.taken.iter().filter(|it| it.0 == *key).count();
-        let key =
-            missing.iter().copied().min_by_key(takers).filter(|it| takers(it) < TAKERS_MAX)?;
+        self.taken.retain(|it| now < it.1.end);
+        let takers = |key| self.taken.iter().filter(move |it| it.0 == key).map(|it| it.1.start);
+        let is_open = |&key: &Digest| {
+            takers(key).count() < TAKERS_MAX
+                && takers(key).all(|began| now.saturating_sub(began) <= time / LATE_PART)
+        };
+        let key = missing.iter().copied().filter(is_open).min_by_key(|&it| takers(it).count())?;
         if self.taken.len() < VerdictTable::LEN_MAX {
-            self.taken.push((key, now.saturating_add(time)));
+            self.taken.push((key, now..now.saturating_add(time)));
         }
         Some(key)
     }
@@ -84,7 +89,8 @@ mod tests {
             checks.answer(now, &logged, request).take.map(|it| it.0)
         };
         assert_eq!([Now::ZERO; 5].map(&mut take), [Some(1), Some(3), Some(1), Some(3), None]);
-        assert_eq!(take(SECOND), Some(1));
+        assert_eq!([SECOND; 2].map(&mut take), [Some(1), Some(3)]);
+        assert_eq!(take(SECOND * 3 / 2), None);
     }
 
     #[test]
