@@ -64,7 +64,8 @@ class Repeat:
         if probes.has_repeated:
             return self._verdicts.add(self._exact, json.dumps(verdict))
         # The name tells this group which of the two places its verdict has got.
-        text = json.dumps(verdict | {"sketch": self._sketch.tolist(), "name": uuid4().hex})
+        verdict["name"] = probes.gather(uuid4().hex)[0]
+        text = json.dumps(verdict | {"sketch": self._sketch.tolist()})
         for key in self._noisy:
             self._verdicts.add(key, text)
             self._known |= self._verdicts.look_up([key])
