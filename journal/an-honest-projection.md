@@ -5,7 +5,7 @@
 **The problem.** The planner said that 48 groups of 512 keep 95.3% of plain PyTorch, or 97.5% with eight SSDs in a machine. It knew of dead machines, and of little else.
 Runs on real machines had shown that the large losses are elsewhere: in the network's shape, in machines that are slow but alive, and in each change of the groups. Its disk, on the other hand, was a fourteenth of a real machine's.
 
-**Nothing on this page made a run faster or slower.** Every figure is a projection of commit 56557f39's behaviour, with the default seed, unless it says otherwise.
+**Nothing in the planner made a run faster or slower.** Every figure is a projection of commit 56557f39's behaviour, with the default seed, unless it says otherwise.
 
 ## From the old figure to the new
 
@@ -78,3 +78,13 @@ Each is one input, so that the planner can follow the code. These are changes to
 
 With all four, 64 × 2,048 would go from 79.9% to 86.7%, and 480 × 512 from 79.8% to 92.5%.
 The goals of 99.1%, 96.6% and 97% stay out of reach even then. What stands in the way is the 185 to 240 ms in every step, of which the slowest worker's Python, the exchange in pods and the passes over the GPU's memory are the largest parts.
+
+## What has changed in the code since
+
+| Change | The input that follows it | 48 × 512 | 64 × 2,048 | 480 × 512 |
+|---|---|--:|--:|--:|
+| Commit 56557f39 | | 93.5% | 79.9% | 79.8% |
+| The gradient log's ring, [sparse stages](only-partners.md) and one warm-up pass | `sync_s = 0.002`, `sparse_stages`, `warmup_passes = 1` | 93.8% | 80.4% | 80.1% |
+
+The 2 ms are those of the ring's prototype. Sparse stages also give a worker 17 partners in place of 47, but we left `reconnect_s` alone, since nobody has timed that on NCCL.
+A constant batch now ignores zones, which takes it from 89.6% to 81.2% in the default plan's pods, if the groups' numbers are unrelated to their pods.

@@ -49,7 +49,7 @@ pub struct Costs {
     pub reconnect_s: f64,
     /// The fraction of the evictions after which the remaining groups must connect anew.
     pub reconnect_fraction: f64,
-    /// The passes that a new process runs to test the script, before it may join.
+    /// The passes that a new process runs before it may join.
     pub warmup_passes: f64,
     /// The time in which a group with a new host connects its own communicators.
     pub rendezvous_s: f64,
@@ -80,7 +80,7 @@ impl Default for Costs {
             gate_s: 1.4,
             reconnect_s: 4.0,
             reconnect_fraction: 1.0,
-            warmup_passes: 8.0,
+            warmup_passes: 1.0,
             rendezvous_s: 30.0,
             rejoin_steps: 1.0,
             check_steps: 1.0,

@@ -104,7 +104,7 @@ const ROWS: &[Row] = rows! {
     overhead.slower_exchange_fraction: Measured, Some([0.0, 0.3]), "Gloo, on a full link";
     overhead.device_gradients: Measured, Some([17.4, 24.4]), "counted, for the ordered reduction";
     overhead.commit_s: Measured, Some([0.007, 0.07]), "real leads and scripted hosts on one VM";
-    overhead.sync_s: Measured, Some([0.004, 0.026]), "the slowest of eight stripes, on a VM's ext4";
+    overhead.sync_s: Measured, Some([0.002, 0.011]), "the slowest of eight stripes, by a prototype on ext4";
     overhead.bucket_gb: Measured, None, "the exchange's largest bucket, 64 MiB";
     costs.silence_s: Measured, None, "the leader's rule on a quiet cluster";
     costs.grace_s: Measured, None, "the leader's rule on a quiet cluster";
@@ -116,7 +116,7 @@ const ROWS: &[Row] = rows! {
     costs.gate_s: Measured, None, "scenarios/pauses.toml";
     costs.reconnect_s: Assumed, Some([1.0, 12.0]), "NVIDIA measured 3.5 s among 32 to 64 GPUs";
     costs.reconnect_fraction: Measured, None, "every change of the groups connects all of them anew";
-    costs.warmup_passes: Measured, None, "counted on 48 machines";
+    costs.warmup_passes: Measured, Some([1.0, 2.0]), "counted; two if the second pass compiles";
     costs.rendezvous_s: Assumed, Some([15.0, 45.0]), "NCCL, with 512 ranks";
     costs.rejoin_steps: Measured, None, "scenarios/one-group.toml";
     costs.check_steps: Measured, None, "it computes another group's batch";

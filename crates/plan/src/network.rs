@@ -3,6 +3,8 @@
 //! The network is a tree: a host's own link, its pod's uplink, and its site's link to the other
 //! sites. All rates here are for one lane, which is one rank of every group.
 
+use spareline_protocol::GlobalBatch;
+
 use crate::Plan;
 
 /// Groups that share one link to the rest of the run.
@@ -30,7 +32,7 @@ impl Plan {
     /// The same for Spareline's exchange. Each bucket waits for the one before it, so the delay
     /// between sites counts once for each bucket.
     pub(crate) fn ordered_exchange_s(&self) -> f64 {
-        let (sending_s, stages) = if self.network.zones {
+        let (sending_s, stages) = if self.adds_by_zone() {
             self.stages().fold((0.0, 0.0), |(sum_s, count), it| (sum_s + it, count + 1.0))
         } else {
             (self.on_busiest_link_s(|level| level.groups), 1.0)
@@ -38,6 +40,11 @@ impl Plan {
         let round_trips = if self.overhead.sparse_stages { 1.0 } else { stages };
         sending_s * (1.0 + self.overhead.slower_exchange_fraction)
             + self.buckets() * round_trips * self.round_trip_s()
+    }
+
+    /// A constant batch adds by the groups' numbers, which are taken to be unrelated to the zones.
+    pub(crate) fn adds_by_zone(&self) -> bool {
+        self.network.zones && self.cluster.global_batch != GlobalBatch::Constant
     }
 
     pub(crate) fn round_trip_s(&self) -> f64 {

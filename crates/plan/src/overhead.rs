@@ -32,8 +32,8 @@ pub struct Overhead {
     pub sync_s: f64,
     /// The size of the buckets in which the gradient travels.
     pub bucket_gb: f64,
-    /// Whether a stage of the exchange waits only for the groups that send in it. Otherwise each
-    /// stage waits for the farthest site.
+    /// Whether a stage of the exchange waits only for the groups that send in it. In the version that
+    /// `journal/the-second-table.md` measured, each stage waited for the farthest site.
     pub sparse_stages: bool,
     /// The collective in which a lane compares its checksums.
     pub report_s: f64,
@@ -63,9 +63,9 @@ impl Default for Overhead {
             proxy_collective_s: 130e-6,
             native_collective_s: 16e-6,
             commit_s: 0.012,
-            sync_s: 0.016,
+            sync_s: 0.002,
             bucket_gb: 0.067,
-            sparse_stages: false,
+            sparse_stages: true,
             report_s: 0.002,
             slower_exchange_fraction: 0.15,
             device_gradients: 24.4,

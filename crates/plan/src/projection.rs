@@ -141,8 +141,8 @@ fn warnings(plan: &Plan) -> Vec<String> {
              but it is rated for {rated}: add drives, or set stored_sums = \"off\""
         )
     });
-    let sites = (plan.network.sites > 1 && plan.network.zones).then(|| {
-        "between two real sites, runs with zones were slower than this model says: see \
+    let sites = (plan.network.sites > 1 && plan.adds_by_zone()).then(|| {
+        "between two real sites, an earlier version was slower than this model says: see \
          docs/PLANNING.md"
             .into()
     });

@@ -43,7 +43,7 @@ impl Projection {
         };
         let sites =
             if network.sites > 1 { format!(" in {} sites", network.sites) } else { "".into() };
-        let zones = if network.zones { "with" } else { "without" };
+        let zones = if self.plan.adds_by_zone() { "with" } else { "without" };
         let process_groups = match cluster.process_groups {
             ProcessGroups::Proxy => "proxied",
             ProcessGroups::Native => "native",

@@ -38,6 +38,7 @@ fn a_pods_uplink_carries_every_block_without_zones_and_one_partial_sum_with_them
     let plain_s = 2.0 * 47.0 / 48.0 * 4.0 / 50.0;
     assert_near(wait_s("network.zones=false"), 10.5 * 4.0 / 100.0 - plain_s, 1e-9);
     assert_near(wait_s(""), 2.0 * 5.0 / 6.0 * 4.0 / 50.0 + 1.75 * 4.0 / 100.0 - plain_s, 1e-9);
+    assert_eq!(wait_s("cluster.global_batch=constant"), wait_s("network.zones=false"));
     assert_near(wait_s("network.groups_per_pod=0"), 0.0, 1e-9);
 }
 
@@ -49,7 +50,7 @@ fn each_stage_of_each_bucket_waits_for_the_other_site_unless_stages_are_sparse()
         parts(&format!("{sites} {quick} {keys}")).exchange_s
     };
     // Plain PyTorch waits for one round trip, and the report and the vote take two.
-    assert_near(wait_s(""), (8.0 * 3.0 + 1.0) * 0.01, 1e-6);
+    assert_near(wait_s("overhead.sparse_stages=false"), (8.0 * 3.0 + 1.0) * 0.01, 1e-6);
     assert_near(wait_s("overhead.sparse_stages=true"), (8.0 + 1.0) * 0.01, 1e-6);
 }
 
