@@ -18,3 +18,14 @@ The price is that a run whose groups must span zones starts later by the wait fo
 **Slurm.** The top switch is common to all nodes and the leaf is the failure domain, so only the switches between them are zones. A tree of two levels gives none, and such runs keep their order of addition.
 
 We have not measured the gain, since it depends on the collectives inside a group. Property tests check that no group spans zones in any order of arrival, and that zones never cost a group.
+
+## Borrowed ranks go home
+
+When all eight processes of a domain died and were back three seconds later, their group stayed in four other domains for good.
+
+| Option | Outcome |
+|---|---|
+| Wait for the domain's processes to restart | Not built. The leader cannot tell a restart from a loss, so each lost domain would keep its group out for the whole wait. It also does nothing for a machine that is repaired hours later. |
+| **Borrow at once, and gather the segment when one domain can hold it** | Chosen. It uses the hand-over of a cordon, so it redoes no step, and a group that builds its model together restarts once. |
+
+A spare that has failed twice lately is not brought home, or a failing machine would come back after each restart. The two searches share their period, which is 3 s at 24,576 workers.

@@ -18,6 +18,7 @@ mod hangs;
 mod last_step;
 mod lateness;
 mod live_copies;
+mod loans;
 mod native_groups;
 mod networks;
 mod old_disks;

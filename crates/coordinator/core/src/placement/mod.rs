@@ -9,8 +9,10 @@
 //!
 //! After start-up, a host is moved only to complete a broken group, and never out of a complete
 //! one. Every set of moves therefore gains a whole group, and only a new fault can undo it.
+//! A borrowed host later hands its slot over to a spare that is nearer. See `gather`.
 
 mod borrow;
+mod gather;
 mod initial;
 mod machines;
 mod occupancy;

@@ -526,3 +526,29 @@ proptest! {
         prop_assert_eq!(whole_groups(&occupancy), (zones.len() / 4).min(4));
     }
 }
+
+#[test]
+fn loans_end_once_a_domain_can_hold_the_whole_segment() {
+    let spec = spec(2, 3, 3, true);
+    let mut occupancy = running(&spec, &["g0r1", "g0r2"], vec![spare(6, 2), spare(7, 3)]);
+    settle(&mut occupancy);
+    occupancy.training = spec.group_ids().collect();
+    occupancy.spares = vec![spare(1, 0), Spare { failure_count: 2, ..spare(2, 0) }];
+    assert_eq!(occupancy.homecomings(), []);
+    occupancy.spares[1].failure_count = 1;
+    let moves = occupancy.homecomings();
+    apply(&mut occupancy, &moves);
+    assert!(moves.len() == 2 && segments_keep_to_one_domain(&occupancy));
+    assert_eq!(occupancy.homecomings(), []);
+}
+
+#[test]
+fn a_host_from_another_zone_makes_way_for_one_of_its_groups_zone() {
+    let spec = spec(1, 3, 1, false);
+    let mut occupancy = running(&spec, &[], vec![spare(3, 3), spare(4, 4)]);
+    occupancy.zones = vec!["a", "b", "a", "c", "a"];
+    let moves = occupancy.homecomings();
+    assert_eq!(moves, [Move { host: HostId(4), slot: slot("g0r1") }]);
+    apply(&mut occupancy, &moves);
+    assert_eq!(occupancy.homecomings(), []);
+}

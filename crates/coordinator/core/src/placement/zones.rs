@@ -96,7 +96,10 @@ impl<'a> Occupancy<'a> {
     }
 
     /// The zone of most live hosts in these slots, or else of most failed ones.
-    fn commonest_zone(&self, slots: impl Iterator<Item = Slot> + Clone) -> Option<&'a str> {
+    pub(super) fn commonest_zone(
+        &self,
+        slots: impl Iterator<Item = Slot> + Clone,
+    ) -> Option<&'a str> {
         self.live_zone(slots.clone()).or_else(|| self.most_frequent(slots))
     }
 
@@ -118,11 +121,11 @@ impl<'a> Occupancy<'a> {
         (1..=deepest.unwrap_or(0)).rev()
     }
 
-    fn zone_of(&self, host: HostId) -> &'a str {
-        self.zones[host.index()]
+    pub(super) fn zone_of(&self, host: HostId) -> &'a str {
+        self.zones.get(host.index()).copied().unwrap_or_default()
     }
 
-    fn with_only(&self, spares: Vec<Spare>) -> Self {
+    pub(super) fn with_only(&self, spares: Vec<Spare>) -> Self {
         let (assigned_slots, training) = (self.assigned_slots.clone(), self.training.clone());
         Self { assigned_slots, spares, training, zones: Vec::new(), ..*self }
     }

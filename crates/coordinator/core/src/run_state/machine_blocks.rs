@@ -1,12 +1,22 @@
 //! How many consecutive ranks share a machine, and what follows from that for the log.
 
+use itertools::Itertools;
 use num_integer::gcd;
-use spareline_protocol::{HostId, Identity, Slot};
+use spareline_protocol::{GroupId, HostId, Identity, Slot};
 
 use super::{Handover, HostRecord, RunState, machines::MachineBlocks};
 use crate::placement::Move;
 
 impl RunState {
+    /// Whether the group spans zones, or ranks of it that should share a domain do not.
+    pub fn is_scattered(&self, group: GroupId) -> bool {
+        let record = |host: &Option<HostId>| host.map(|it| self.assignments.host(it));
+        let members = self.assignments.members(group);
+        let mut segments = members.chunks(self.spec.hosts_per_domain as usize);
+        !members.iter().filter_map(record).map(|it| &it.zone).all_equal()
+            || segments.any(|it| !it.iter().filter_map(record).map(|it| it.domain).all_equal())
+    }
+
     /// The holders of this many consecutive slots, a *machine block*, are always on one machine.
     pub fn hosts_per_block(&self) -> u32 {
         self.machine_blocks.size

@@ -1,13 +1,13 @@
 //! A cordoned host gets no slot, and hands over the one that it has as soon as a spare can take it.
 //!
 //! Unlike a drained host, it works on until then, and its process stays afterwards. So no number of
-//! cordons takes a group out of the run.
+//! cordons takes a group out of the run. A borrowed host hands its slot over in the same way.
 
 use std::time::Duration;
 
 use spareline_protocol::{NeedsGroup, Now, Slot};
 
-use super::scheduling::Scheduler;
+use super::{scheduling::Scheduler, strays};
 use crate::{
     leader::{View, hosts::copies::Copies},
     placement::Move,
@@ -22,6 +22,7 @@ const SLOTS_PER_SEARCH_MAX: usize = 16;
 #[derive(Default)]
 pub(super) struct Cordoned {
     next_search: Now,
+    next_search_for_strays: Now,
     /// How many of the slots the latest searches have found no successor for.
     passed_over: usize,
     /// Whether a successor has been found that cannot prepare while its group trains.
@@ -35,7 +36,13 @@ impl Cordoned {
         if view.now < self.next_search {
             return;
         }
-        let moves = self.successors(scheduler);
+        let gap =
+            SEARCH_GAP + SEARCH_GAP_PER_HOST * view.run_state.assignments().hosts().len() as u32;
+        let seeks_strays = view.now >= self.next_search_for_strays;
+        let moves = self.successors(scheduler, seeks_strays);
+        if seeks_strays {
+            self.next_search_for_strays = view.now + gap;
+        }
         let participants = view.run_state.participants();
         self.awaits_commit = moves
             .iter()
@@ -48,9 +55,8 @@ impl Cordoned {
             self.passed_over =
                 Some(self.passed_over + SLOTS_PER_SEARCH_MAX).filter(|&it| it < count).unwrap_or(0);
         }
-        if count > 0 {
-            let hosts = view.run_state.assignments().hosts().len() as u32;
-            self.next_search = view.now + SEARCH_GAP + SEARCH_GAP_PER_HOST * hosts;
+        if count > 0 || self.awaits_commit {
+            self.next_search = view.now + gap;
         }
     }
 
@@ -62,7 +68,7 @@ impl Cordoned {
         let groups = scheduler.view.run_state.spec().groups as usize;
         let needed = (scheduler.view.quorum() + 1).min(groups).max(2);
         if self.awaits_commit && is_routine && membership.participants.len() >= needed {
-            let moves = self.successors(scheduler);
+            let moves = self.successors(scheduler, true);
             if moves.iter().any(|to| !scheduler.view.can_prepare_alone(to)) {
                 membership.participants.remove(moves[0].slot.group);
                 membership.replacements.extend(moves.iter().map(|to| (to.slot, Some(to.host))));
@@ -70,9 +76,12 @@ impl Cordoned {
         }
     }
 
-    /// The best spares for one slot, or for its whole machine block.
-    fn successors(&self, scheduler: &Scheduler) -> Vec<Move> {
+    /// The best spares for one slot, or for its whole machine block. Cordons go before loans.
+    fn successors(&self, scheduler: &Scheduler, seeks_strays: bool) -> Vec<Move> {
         let view = scheduler.view;
+        if slots(view).next().is_none() {
+            return if seeks_strays { strays::homecomings(scheduler) } else { Vec::new() };
+        }
         let slots = Vec::from_iter(slots(view).skip(self.passed_over).take(SLOTS_PER_SEARCH_MAX));
         let is_held = view.run_state.phase() == Phase::Held && !view.run_state.is_suspended();
         if slots.is_empty() || view.is_paused() && !is_held {

@@ -13,6 +13,7 @@ mod reliability;
 mod rendezvous;
 mod restarts;
 mod scheduling;
+mod strays;
 mod transfers;
 
 use spareline_protocol::{Digest, GroupId, GroupSet};

@@ -226,6 +226,7 @@ impl Scheduler<'_> {
                 view.is_alive(holder)
                     && !view.is_unwanted(holder)
                     && assignments.host(holder).blamed.is_none()
+                    && !view.run_state.is_scattered(to.slot.group)
             })
         };
         let may_displace = |to: &Move| {
