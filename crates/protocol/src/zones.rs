@@ -88,6 +88,11 @@ impl<'a> FromIterator<(GroupId, &'a str)> for Zones {
     }
 }
 
+/// The first name of a zone's path, such as its site.
+pub fn outermost_zone(zone: &str) -> &str {
+    zone.split('/').next().unwrap_or_default()
+}
+
 /// Refuses what is neither empty nor a path of names.
 pub fn check_zone(zone: &str) -> Result<(), Refusal> {
     let names = || zone.split('/');

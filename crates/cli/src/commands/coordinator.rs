@@ -38,6 +38,9 @@ pub struct Args {
     /// Serve the status page, /metrics, /healthz and /readyz here
     #[arg(long, env = "SPARELINE_HTTP", value_name = "IP:PORT")]
     http: Option<SocketAddr>,
+    /// Where this machine is, as in west/pod3. The status warns if one site has most coordinators
+    #[arg(long, env = "SPARELINE_ZONE", value_name = "PATH")]
+    zone: Option<String>,
     #[command(flatten)]
     spec: SpecFlags,
     #[command(flatten)]
@@ -68,11 +71,12 @@ struct SpecFlags {
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
-    let Args { cluster, node, listen, http, spec, from_store } = args;
+    let Args { cluster, node, listen, http, zone, spec, from_store } = args;
     let file = cluster.resolve_for_node()?;
     let credentials = cluster.credentials.as_deref();
     let mut config = Config {
         name: node.name,
+        zone: zone.unwrap_or_default(),
         resized_groups: resized_groups(&node.dir),
         dir: node.dir,
         spec_in_file: file.run.clone(),

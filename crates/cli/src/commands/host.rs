@@ -24,6 +24,9 @@ pub struct Args {
     /// The failure domain that this machine is in [default: one of its own]
     #[arg(long, env = "SPARELINE_DOMAIN")]
     domain: Option<String>,
+    /// The part of the network that this machine is in, as in west/pod3
+    #[arg(long, env = "SPARELINE_ZONE", value_name = "PATH")]
+    zone: Option<String>,
     /// The machine that this host shares with others [default: one of its own]
     #[arg(long, env = "SPARELINE_MACHINE", value_name = "NAME")]
     machine: Option<String>,
@@ -84,6 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let options = Options {
         coordinators: file.coordinators.into_values().collect(),
         domain: args.domain.unwrap_or_else(|| machine.clone()),
+        zone: args.zone.unwrap_or_default(),
         machine,
         machine_hosts: args.machine_hosts,
         name,

@@ -32,6 +32,21 @@ fn missing_coordinators_go_by_their_own_names() {
 }
 
 #[test]
+fn the_status_warns_until_no_site_has_a_majority_of_the_coordinators() {
+    let mut cluster = Cluster::new();
+    for (nth, zone) in ["west/pod1", "west/pod2", "east"].into_iter().enumerate() {
+        cluster.start_with(&format!("c{nth}"), &format!("--zone {zone}"));
+        cluster.start_with(&format!("h{nth}"), &format!("--zone {zone}"));
+    }
+    cluster.run("init");
+    let warns = |warnings: &[String]| warnings.iter().any(|it| it.contains("zone west has a"));
+    cluster.until("it warns", |status| warns(&status.warnings));
+    cluster.kill(&["c1"]);
+    cluster.start_with("c1", "--zone north");
+    cluster.until("it is content", |status| status.current && !warns(&status.warnings));
+}
+
+#[test]
 fn an_operator_holds_drains_stops_and_starts_again() {
     let mut cluster = Cluster::training();
     cluster.run("hold --wait");

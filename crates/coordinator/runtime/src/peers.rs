@@ -7,9 +7,10 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use spareline_net::{Connection, DialError, Network, Outbox, Purpose};
-use spareline_protocol::{Refusal, RunId};
+use spareline_protocol::{Refusal, RunId, outermost_zone};
 use tokio::{
     sync::{Notify, watch},
     time::timeout,
@@ -39,6 +40,7 @@ struct PeerHello {
     /// The sender's current address. A coordinator can therefore move to another machine without
     /// the others being reconfigured.
     address: String,
+    zone: String,
 }
 
 /// The coordinators of a run, in the order of their names.
@@ -49,20 +51,42 @@ pub struct Peers {
     pub run: Arc<OnceLock<RunId>>,
     run_name: String,
     addresses: Vec<watch::Sender<String>>,
+    /// The zone that each has named, or the empty string.
+    zones: Mutex<Vec<String>>,
     /// By peer, ends the wait before the next dial when that peer has dialled us.
     called: Vec<Notify>,
 }
 
 impl Peers {
-    pub fn new(me: usize, run_name: String, coordinators: Vec<(String, String)>) -> Self {
+    pub fn new(
+        me: usize,
+        zone: &str,
+        run_name: String,
+        coordinators: Vec<(String, String)>,
+    ) -> Self {
+        let mut zones = vec![String::new(); coordinators.len()];
+        zones[me] = zone.into();
         let called = coordinators.iter().map(|_| Notify::new()).collect();
         let watched = |(name, address)| (name, watch::Sender::new(address));
         let (names, addresses) = coordinators.into_iter().map(watched).unzip();
-        Self { me, names, run: Arc::default(), run_name, addresses, called }
+        Self { me, names, run: Arc::default(), run_name, addresses, zones: zones.into(), called }
     }
 
     pub fn addresses(&self) -> Vec<String> {
         self.addresses.iter().map(|address| address.borrow().clone()).collect()
+    }
+
+    /// Says so if the loss of one of the run's sites would leave no majority of the coordinators.
+    pub fn zone_warning<'a>(&self, hosts_zones: impl Iterator<Item = &'a str>) -> Option<String> {
+        let zones = self.zones.lock();
+        let mut sites = zones.iter().map(|it| outermost_zone(it)).filter(|it| !it.is_empty());
+        let all = sites.clone();
+        let site =
+            sites.find(|site| all.clone().filter(|it| it == site).count() >= self.majority())?;
+        let mut elsewhere = hosts_zones.map(outermost_zone).filter(|it| *it != site);
+        elsewhere.any(|it| !it.is_empty()).then(|| {
+            format!("the zone {site} has a majority of the coordinators, so its loss would pause the run")
+        })
     }
 
     pub fn others(&self) -> impl Iterator<Item = usize> + '_ {
@@ -139,6 +163,7 @@ impl Peers {
             self.addresses[peer].send_replace(hello.address);
             let _ = inbox.send(Input::PeerMoved).await;
         }
+        self.zones.lock()[peer] = hello.zone;
         self.called[peer].notify_one();
         loop {
             let Envelope { run, message } = reader.recv().await?;
@@ -154,6 +179,7 @@ impl Peers {
             run: self.run.get().copied(),
             coordinators: self.names.clone(),
             address: self.addresses[self.me].borrow().clone(),
+            zone: self.zones.lock()[self.me].clone(),
         }
     }
 

@@ -32,6 +32,8 @@ use crate::{
 pub struct Config {
     /// This coordinator's name among `coordinators`.
     pub name: String,
+    /// Its [zone](spareline_protocol::Zones), or the empty string.
+    pub zone: String,
     /// The folder that holds its log.
     pub dir: PathBuf,
     /// The run's settings. Those in the log take precedence once the run has begun.
@@ -180,7 +182,13 @@ impl Config {
             Refusal::new(cause, format!("pass one of these as --name: {}", names.join(", ")))
         })?;
         check_bad_disks(&self.spec, names.len())?;
-        Ok(Peers::new(me, self.spec.name.clone(), self.coordinators.clone().into_iter().collect()))
+        spareline_protocol::check_zone(&self.zone)?;
+        Ok(Peers::new(
+            me,
+            &self.zone,
+            self.spec.name.clone(),
+            self.coordinators.clone().into_iter().collect(),
+        ))
     }
 }
 

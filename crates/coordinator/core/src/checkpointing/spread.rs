@@ -69,6 +69,8 @@ impl Separation {
 #[derive(Default)]
 pub struct RoundRobin {
     queue: VecDeque<HostId>,
+    /// When a search of all hosts last found none in another site. One such search a poll is enough.
+    lacked_site_at: Option<Now>,
 }
 
 impl RoundRobin {
@@ -91,6 +93,7 @@ impl RoundRobin {
 
     /// The host that has waited longest among those far enough from one of `holders`, if any.
     ///
+    /// A host in another site goes first, so that the checkpoint outlives the loss of one.
     /// A spare comes after the assigned hosts, since it may yet take the rank of the other copy.
     /// Quarantined hosts come after those, then hosts that are leaving, and last those whose disk hangs.
     pub fn next(
@@ -111,6 +114,14 @@ impl RoundRobin {
                 && inventories.can_write(host)
         };
         let is_assigned = |host| cluster.host(host).is_some_and(|view| view.slot.is_some());
+        let zone = |host| cluster.hosts.outermost_zone(host);
+        let seeks_site = self.lacked_site_at != Some(now);
+        let shares_zone = |host| {
+            seeks_site
+                && !zone(host).is_empty()
+                && !holders.is_empty()
+                && holders.iter().all(|&it| zone(it) == zone(host))
+        };
         let mut best = None;
         let mut passed = Vec::new();
         while let Some(host) = self.queue.pop_front() {
@@ -119,20 +130,25 @@ impl RoundRobin {
                 cluster.is_leaving(host),
                 inventories.is_quarantined(now, host),
                 !is_assigned(host),
+                shares_zone(host),
             );
             if fits(host) && best.is_none_or(|(least, _)| drawbacks < least) {
                 best = Some((drawbacks, host));
             }
             passed.push(host);
-            if best.is_some_and(|(least, _)| least == (false, false, false, false)) {
+            if best.is_some_and(|(least, _)| least == (false, false, false, false, false)) {
                 break;
             }
         }
         let chosen = best.map(|(_, host)| host);
-        // Live, assigned hosts that were skipped keep their turn. The others go to the back, or
+        if chosen.is_some_and(shares_zone) {
+            self.lacked_site_at = Some(now);
+        }
+        // Live, assigned hosts that were skipped for their rank or domain keep their turn. The others go to the back, or
         // every call would have to skip them again.
         for host in passed.into_iter().rev() {
-            if Some(host) != chosen && cluster.is_alive(host) && is_assigned(host) {
+            let keeps_turn = cluster.is_alive(host) && is_assigned(host) && !shares_zone(host);
+            if Some(host) != chosen && keeps_turn {
                 self.queue.push_front(host);
             } else {
                 self.queue.push_back(host);

@@ -201,6 +201,8 @@ impl Driver {
         let mut status = contain("status", || builder.status(detail))?;
         status.first_term = self.first_term.unwrap_or(status.term);
         status.warnings.extend(self.refusals().map(|refusal| refusal.cause.clone()));
+        let hosts = self.run_state().into_iter().flat_map(|it| it.assignments().hosts());
+        status.warnings.extend(self.peers.zone_warning(hosts.map(|(_, it)| it.zone.as_str())));
         Ok(status)
     }
 }

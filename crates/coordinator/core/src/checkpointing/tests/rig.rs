@@ -32,6 +32,7 @@ pub struct Rig {
     pub lacks_disk: bool,
     pub loading: Option<Step>,
     pub hosts: Vec<HostView>,
+    pub zones: Vec<&'static str>,
     pub shard_stores: Vec<ModelShardStore>,
     pub store: ModelStore,
     pub catalog: Catalog,
@@ -106,6 +107,7 @@ impl Rig {
         };
         Self {
             hosts: (0..).zip(spec.slots()).map(view).collect(),
+            zones: Vec::new(),
             shard_stores: vec![ModelShardStore::default(); spec.slot_count()],
             spec,
             parameters: 1 << 30,
@@ -151,7 +153,7 @@ impl Rig {
     ) -> T {
         let logged = vec![Digest(1); self.spec.hosts_per_group as usize];
         let (position, paused) = (self.position, self.paused);
-        let hosts = ListedHosts::of(&self.spec, &self.hosts);
+        let hosts = ListedHosts::of(&self.spec, &self.hosts, &self.zones);
         let cluster = ClusterView {
             ended_at: Step(0),
             spec: &self.spec,
@@ -473,19 +475,20 @@ fn rate_of(job: &Job) -> Option<u64> {
 struct ListedHosts<'a> {
     spec: &'a RunSpec,
     views: &'a [HostView],
+    zones: &'a [&'a str],
     holders: Vec<Option<HostId>>,
     unusual: Vec<HostId>,
     visits: Cell<usize>,
 }
 
 impl<'a> ListedHosts<'a> {
-    fn of(spec: &'a RunSpec, views: &'a [HostView]) -> Self {
+    fn of(spec: &'a RunSpec, views: &'a [HostView], zones: &'a [&'a str]) -> Self {
         let (mut holders, mut unusual) = (vec![None; spec.slot_count()], Vec::new());
         for (host, view) in (0..).map(HostId).zip(views) {
             view.slot.into_iter().for_each(|slot| holders[spec.slot_index(slot)] = Some(host));
             unusual.extend((!view.alive || view.leaving || view.slot.is_none()).then_some(host));
         }
-        Self { spec, views, holders, unusual, visits: Cell::new(0) }
+        Self { spec, views, zones, holders, unusual, visits: Cell::new(0) }
     }
 }
 
@@ -497,6 +500,10 @@ impl Hosts for ListedHosts<'_> {
     fn get(&self, host: HostId) -> HostView {
         self.visits.update(|it| it + 1);
         self.views[host.index()]
+    }
+
+    fn outermost_zone(&self, host: HostId) -> &str {
+        self.zones.get(host.index()).copied().unwrap_or_default()
     }
 
     fn holder(&self, slot: Slot) -> Option<HostId> {

@@ -479,6 +479,19 @@ fn in_one_domain_the_copies_are_on_two_machines() {
 }
 
 #[test]
+fn the_two_copies_are_in_different_sites_while_there_are_two() {
+    let mut rig = Rig::new(100, 2);
+    rig.zones = (0..200).map(|host| if host < 140 { "west" } else { "east" }).collect();
+    rig.run_to(15);
+    let shards = &rig.catalog.get(Step(10)).unwrap().shards;
+    let sites = |holders: &[HostId]| [0, 1].map(|it| rig.zones[holders[it].index()]);
+    assert!(shards.len() > 100 && shards.iter().map(|it| sites(&it.holders)).all(|[a, b]| a != b));
+    rig.kill(140..200);
+    rig.run_to(35);
+    assert_eq!(rig.complete, [10, 20, 30]);
+}
+
+#[test]
 fn checkpoints_wait_for_the_other_machine_only_until_it_is_gone() {
     for mut rig in [Rig::new(2, 2), on_machines(2, 2, &[0, 0, 1, 1])] {
         rig.run_to(15);
