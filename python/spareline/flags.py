@@ -1,15 +1,9 @@
-"""Notes the variables that a function of the script's sets, so that a call can do without that.
-
-They are the flags of a signal's handler, or the times and counts by which `on_step` decides.
-"""
+"""Notes the variables that the script's SIGTERM handler sets, so that `on_step` can do without."""
 
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from datetime import date
 from functools import cache, partial
-from io import IOBase
-from numbers import Number
 from operator import is_
 from types import CellType, FunctionType, MethodType, ModuleType
 from typing import Any
@@ -26,43 +20,27 @@ _is_scripts_own = cache(is_scripts_own)
 
 
 class Flags:
-    def __init__(self, *, only_plain: bool = False) -> None:
-        """`only_plain` notes no objects, and nothing if a set or an iterator may lack an item."""
-        self._only_plain = only_plain
+    def __init__(self) -> None:
         #: Each place that has changed, and what it had at first.
         self._earlier: dict[tuple[int, object], tuple[Any, object, object]] = {}
-        #: What the function has left in each list.
-        self._left: dict[int, object] = {}
 
     def __bool__(self) -> bool:
         return bool(self._earlier)
 
     @contextmanager
-    def noting(
-        self, function: Callable[..., object], is_wanted: Callable[[], bool] = lambda: True
-    ) -> Iterator[None]:
+    def noting(self, function: Callable[..., object]) -> Iterator[None]:
         holders, names = _holders(function)
         found = [(it, _read(it)) for it in holders]
         try:
             yield
         finally:
-            changes = [*_changes(found, names)] if is_wanted() else []
-            if self._only_plain:
-                changed = [it[0] for it in changes if isinstance(it[0], set)]
-                is_used_up = changed or any(map(_is_a_librarys_iterator, holders))
-                changes = [] if is_used_up else changes
-            for holder, key, old, new in changes:
-                is_plain = isinstance(holder, _COLLECTIONS) or all(map(_has_only_plain, (old, new)))
-                if is_plain or not self._only_plain:
-                    self._earlier.setdefault((id(holder), key), (holder, key, old))
-                    self._left[id(holder)] = new
+            for holder, key, old in _changes(found, names):
+                self._earlier.setdefault((id(holder), key), (holder, key, old))
 
     @contextmanager
     def hidden(self) -> Iterator[None]:
         """The block finds them as they were at first. Those that it leaves so are set again."""
         places = [(*it, _read(it[0]).get(it[1], _MISSING)) for it in self._earlier.values()]
-        if self._only_plain:  # Another thread may have taken items since.
-            places = [it for it in places if not self._has_moved_on(it[0], it[3])]
         for holder, key, old, _ in places:
             _write(holder, key, old)
         try:
@@ -72,22 +50,17 @@ class Flags:
                 if _is_same(holder, old, _read(holder).get(key, _MISSING)):
                     _write(holder, key, new)
 
-    def _has_moved_on(self, holder: Any, now: object) -> bool:
-        return isinstance(holder, _COLLECTIONS) and not _is_same(
-            holder, self._left[id(holder)], now
-        )
-
 
 def _changes(
     found: list[tuple[Any, dict[Any, Any]]], names: set[str]
-) -> Iterator[tuple[Any, Any, Any, Any]]:
+) -> Iterator[tuple[Any, Any, Any]]:
     for holder, before in found:
         now = _read(holder)
         # Another thread may have changed any other global.
         for key in names if "__builtins__" in now else before.keys() | now.keys():
             old, new = before.get(key, _MISSING), now.get(key, _MISSING)
             if not _is_same(holder, old, new):
-                yield holder, key, old, new
+                yield holder, key, old
 
 
 def _holders(function: object) -> tuple[list[Any], set[str]]:
@@ -120,7 +93,7 @@ def _reach(function: object, names: set[str]) -> list[Any]:
             reached += [it.func, *it.args, *it.keywords.values()]
         elif isinstance(it, (dict, *_COLLECTIONS)) and len(it) > _ITEMS_MAX:
             continue
-        elif isinstance(it, _COLLECTIONS) or _is_a_librarys_iterator(it):
+        elif isinstance(it, _COLLECTIONS):
             holders.append(it)
         elif isinstance(it, dict | CellType | type):
             holders.append(it)
@@ -146,21 +119,6 @@ def _is_a_librarys(code: object) -> bool:
     return isinstance(code, FunctionType | type) and not _is_scripts_own(code.__module__)
 
 
-def _is_a_librarys_iterator(it: object) -> bool:
-    return isinstance(it, Iterator) and not isinstance(it, IOBase) and _is_a_librarys(type(it))
-
-
-def _is_plain(value: object) -> bool:
-    return value is None or value is _MISSING or isinstance(value, Number | str | date)
-
-
-def _has_only_plain(value: object, depth: int = 2) -> bool:
-    """Such as a schedule, or a window of losses."""
-    if depth and isinstance(value, (tuple, *_COLLECTIONS)) and len(value) <= _ITEMS_MAX:
-        return all(_has_only_plain(it, depth - 1) for it in list(value))
-    return _is_plain(value)
-
-
 def _read(holder: Any) -> dict[Any, Any]:
     if isinstance(holder, CellType):
         with suppress(ValueError):
@@ -168,8 +126,6 @@ def _read(holder: Any) -> dict[Any, Any]:
         return {}
     if isinstance(holder, _COLLECTIONS):
         return {"items": list(holder)}
-    if _is_a_librarys_iterator(holder):
-        return {}
     return dict.copy(holder) if isinstance(holder, dict) else vars(holder).copy()
 
 

@@ -32,6 +32,10 @@ class StubRun:
         #: Further steps that are owed, and those of them in which another group is the main one.
         self.owed: set[int] = set()
         self.not_main_in: set[int] = set()
+        #: Those in which that group finishes `on_step`. In the others, this host is its deputy.
+        self.hooked_elsewhere: set[int] = set()
+        #: The steps whose `on_step` a main group has finished.
+        self.hooked: set[int] = set()
         #: The latest step whose work a host has reported as finished.
         self.followed_up = 0
         #: If this is a list, it gets the sums, and the next host replays them from the start.
@@ -58,6 +62,7 @@ class _Host:
         self._run, self._tasks = run, self._work(run, steps)
         self._done: Done | None = None
         self._finish_asked_in = math.inf
+        self._has_turn_in = 0
         self._evaluated: dict[tuple, dict] = {}
         self.rosters: SimpleQueue[Roster | None] = SimpleQueue()
 
@@ -90,6 +95,18 @@ class _Host:
 
     def report_follow_up(self, step: int, is_urgent: bool) -> None:
         self._run.followed_up = step
+
+    def await_turn(self, step: int) -> bool:
+        if has_turn := step in self._run.not_main_in - self._run.hooked_elsewhere:
+            self._has_turn_in = step
+        return has_turn
+
+    def report_hook(self, step: int) -> None:
+        if step == self._has_turn_in:
+            self._run.hooked.add(step)
+
+    def is_hook_finished(self, step: int) -> bool:
+        return step in self._run.hooked | self._run.hooked_elsewhere
 
     def serve_snapshots(self, view) -> None:
         self._view = view
@@ -129,7 +146,7 @@ class _Host:
             if run.sums is not None:
                 run.sums.append(Bytes(bytes(memoryview(done.total))))
             is_main, is_owed = step not in run.not_main_in, step in run.owed | run.not_main_in
-            run.is_at_rewind = False
+            run.is_at_rewind, self._has_turn_in = False, step * is_main
             applied = yield Task.Apply(step, Sum([done.total], 1), 0.0, True, True, is_main, unused)
             assert applied.before == digest
             digest = applied.after

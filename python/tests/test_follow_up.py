@@ -12,6 +12,7 @@ import torch
 import spareline
 import stub_host
 from cluster import Cluster
+from spareline import launcher
 from spareline._native import Roster, Task
 from spareline.gradients.averaging import Gradients
 from spareline.parallel.replica_group import ReplicaGroup
@@ -93,9 +94,9 @@ def test_a_process_that_has_finished_a_step_does_not_get_it_again(stub):
 
 
 @pytest.mark.parametrize("asks_in", [2, 3])
-def test_on_step_is_repeated_on_its_own_state_if_it_has_asked_for_the_main_one(stub, asks_in: int):
+def test_on_step_is_called_once_whether_or_not_it_has_asked_for_the_main_one(stub, asks_in: int):
     def on_step(commit: spareline.Commit) -> None:
-        calls.write(f"{commit.step}")  # A list would go back for the repeat.
+        calls.write(f"{commit.step}")
         state["total"] += model.weight.item()
         if state["total"] > 10:
             run.stop()
@@ -108,11 +109,11 @@ def test_on_step_is_repeated_on_its_own_state_if_it_has_asked_for_the_main_one(s
         (-model(batch)).sum().backward()
         run.step()
     assert saved == [(2, 4.5) if asks_in == 2 else (3, 7.5)]
-    assert (calls.getvalue().count("3"), state["total"], stub.step) == (asks_in - 1, 11.5, 4)
+    assert (calls.getvalue().count("3"), state["total"], stub.step) == (1, 11.5, 4)
 
 
 @pytest.mark.parametrize("lost", [2, 4])
-def test_a_repeat_of_on_step_leaves_the_models_attributes_as_they_were(stub, lost: int):
+def test_a_deputy_changes_the_models_attributes_once(stub, lost: int):
     def on_step(commit: spareline.Commit) -> None:
         model.factor *= 2
         if model.factor > 2**commit.step:
@@ -127,7 +128,7 @@ def test_a_repeat_of_on_step_leaves_the_models_attributes_as_they_were(stub, los
     assert (saved, model.factor, model.weight.item()) == ([2, 4, 8, 16], 16, 15)
 
 
-def test_a_repeat_of_on_step_may_step_its_scheduler_past_the_end(stub):
+def test_a_deputy_does_not_step_its_scheduler_past_the_end(stub):
     def on_step(commit: spareline.Commit) -> None:
         saved.extend([commit.step] * run.is_main)
         scheduler.step()
@@ -152,8 +153,10 @@ def test_a_state_that_is_sent_in_one_piece_has_the_figures_of_its_step():
     assert receiver.figures() == {"loss": 3.5}
 
 
-@pytest.mark.parametrize("asks", [False, True])
-def test_a_host_that_has_loaded_the_step_knows_whether_on_step_has_asked(stub, monkeypatch, asks):
+@pytest.mark.parametrize(("asks", "is_finished"), [(False, False), (True, False), (True, True)])
+def test_a_host_that_has_loaded_the_step_names_an_unfinished_on_step(
+    stub, monkeypatch, asks: bool, is_finished: bool
+):
     def train() -> list[int]:
         calls: list[int] = []
         model, run = climbing(on_step=lambda it: (asks and run.is_main, calls.append(it.step)))
@@ -164,8 +167,10 @@ def test_a_host_that_has_loaded_the_step_knows_whether_on_step_has_asked(stub, m
 
     with stopping_after(monkeypatch, stub, 2):
         train()
-    stub.is_owed = True
-    assert train() == ([2, 3] if asks else [3])
+    stub.is_owed, stub.hooked, reports = True, {2} if is_finished else set(), []
+    monkeypatch.setattr(launcher, "report", reports.append)
+    assert train() == [3]
+    assert ({"lost_work": 2} in reports) == (asks and not is_finished)
 
 
 @pytest.mark.parametrize("has_for_loop", [False, True])
@@ -235,6 +240,9 @@ run.train(body, lambda _: torch.ones(1), steps=12)
     [
         pytest.param("body", 2, 1, 8, 1, id="in the body"),
         pytest.param("on_step", 2, 1, 8, 1, id="in on_step"),
+        pytest.param("on_step", 2, 2, 8, 1, id="in a sharded on_step"),
+        pytest.param("on_step", 3, 1, 8, 2, id="in a deputy's on_step too"),
+        pytest.param("on_step", 2, 1, 12, 1, id="in the last on_step"),
         pytest.param("body", 2, 2, 8, 1, id="sharded"),
         pytest.param("body", 3, 1, 8, 2, id="in the repeat too"),
         pytest.param("body", 1, 1, 8, 1, id="before a restore"),

@@ -1,4 +1,4 @@
-"""An `on_step` that is cut short, or is called again for a lost main group, loses no work."""
+"""An `on_step` that is cut short, or whose main group is lost, loses no work."""
 
 import copy
 import signal
@@ -18,7 +18,7 @@ from spareline import launcher, signals
 from spareline.data.batch import derive_seed, seed_everything
 from spareline.flags import Flags
 from spareline.training import loop, step_hook
-from trainer_faults import stopping_after, use_stub
+from trainer_faults import use_stub
 
 IS_TOLD = False
 
@@ -44,9 +44,8 @@ def climb(model: torch.nn.Module, run: spareline.Run, **stats) -> None:
         run.step(stats=stats)
 
 
-@pytest.mark.parametrize("has_loaded", [False, True])
 @pytest.mark.parametrize("place", ["number", "tensor", "buffer", "attribute"])
-def test_an_export_whose_moment_the_state_decides_is_repeated(stub, monkeypatch, place, has_loaded):
+def test_a_deputy_makes_an_export_whose_moment_the_state_decides(stub, place):
     def train() -> list:
         def on_step(commit: spareline.Commit) -> None:
             state["sum"] += model.weight.detach()
@@ -61,11 +60,8 @@ def test_an_export_whose_moment_the_state_decides_is_repeated(stub, monkeypatch,
         climb(model, run := run_of(model, state={"it": state}, on_step=on_step))
         return saved
 
-    if has_loaded:
-        with stopping_after(monkeypatch, stub, 4):
-            train()
-    stub.is_owed, stub.not_main_in = has_loaded, {4}
-    assert train() == [(2, 4, 3), (4, 6, 10), (6, 8, 21)][has_loaded:]
+    stub.not_main_in = {4}
+    assert train() == [(2, 4, 3), (4, 6, 10), (6, 8, 21)]
 
 
 @pytest.mark.parametrize("way", ["in place", "data", "library"])
@@ -111,7 +107,7 @@ def test_so_does_a_table_outside_the_state_dict(stub):
 
 
 @pytest.mark.parametrize("place", ["variable", "key", "attribute"])
-def test_an_export_whose_moment_a_clock_decides_is_repeated(stub, monkeypatch, place: str):
+def test_a_deputy_makes_an_export_whose_moment_a_clock_decides(stub, monkeypatch, place: str):
     class Timer:
         def is_due(self, now: float) -> bool:
             if is_due := now >= getattr(self, "latest", 0.0) + 3:
@@ -137,7 +133,7 @@ def test_an_export_whose_moment_a_clock_decides_is_repeated(stub, monkeypatch, p
 
 
 @pytest.mark.parametrize("kind", [list, deque, set, iter])
-def test_a_repeat_does_not_use_up_the_next_milestone(stub, monkeypatch, kind):
+def test_a_deputy_does_not_use_up_the_next_milestone(stub, monkeypatch, kind):
     def on_step(commit: spareline.Commit) -> None:
         nonlocal due
         if commit.step >= due:
@@ -151,12 +147,11 @@ def test_a_repeat_does_not_use_up_the_next_milestone(stub, monkeypatch, kind):
     stub.not_main_in, saved, reports, model = {3}, [], [], climber()
     monkeypatch.setattr(launcher, "report", reports.append)
     climb(model, run := run_of(model, on_step=on_step))
-    is_repeated = kind in (list, deque)
-    assert saved == [3] * is_repeated + [4, 6] and ({"lost_work": 3} in reports) != is_repeated
+    assert saved == [3, 4, 6] and {"lost_work": 3} not in reports
 
 
 @pytest.mark.parametrize("kind", [list, tuple])
-def test_a_list_that_is_assigned_anew_goes_back_for_a_repeat(stub, kind):
+def test_a_deputy_has_a_list_that_is_assigned_anew(stub, kind):
     def on_step(commit: spareline.Commit) -> None:
         nonlocal due, later, window
         window.append(commit.step)
@@ -172,7 +167,7 @@ def test_a_list_that_is_assigned_anew_goes_back_for_a_repeat(stub, kind):
     assert saved.getvalue() == "[1, 2, 3][4][5, 6]"
 
 
-def test_a_list_in_a_meter_or_a_dict_goes_back_for_a_repeat(stub):
+def test_a_deputy_has_a_list_in_a_meter_or_a_dict(stub):
     class Meter:
         def __init__(self) -> None:
             self.values: list[int] = []
@@ -199,7 +194,7 @@ def test_a_list_in_a_meter_or_a_dict_goes_back_for_a_repeat(stub):
     assert saved.getvalue() == "([1, 2, 3], [1, 2, 3])([4, 5, 6], [4, 5, 6])"
 
 
-def test_the_lists_of_a_data_set_do_not_keep_a_timer_from_going_back(stub):
+def test_a_deputy_has_a_timer_beside_the_lists_of_a_data_set(stub):
     class Timer:
         def __init__(self) -> None:
             self.last = 0
@@ -217,7 +212,7 @@ def test_the_lists_of_a_data_set_do_not_keep_a_timer_from_going_back(stub):
     assert saved.getvalue() == "3:300 6:300 "
 
 
-def test_work_that_a_repeat_does_not_reach_is_reported(stub, monkeypatch):
+def test_a_deputy_reaches_work_that_a_set_decides(stub, monkeypatch):
     def on_step(commit: spareline.Commit) -> None:
         if commit.step not in seen and (seen.add(commit.step) or run.is_main):
             saved.append(commit.step)
@@ -225,11 +220,50 @@ def test_work_that_a_repeat_does_not_reach_is_reported(stub, monkeypatch):
     stub.not_main_in, seen, saved, reports, model = {3}, set(), [], [], climber()
     monkeypatch.setattr(launcher, "report", reports.append)
     climb(model, run := run_of(model, on_step=on_step))
-    assert saved == [1, 2, 4, 5, 6]
-    assert {"lost_work": 3} in reports
+    assert saved == [1, 2, 3, 4, 5, 6]
+    assert {"lost_work": 3} not in reports
 
 
-def test_a_repeat_has_the_statistics_of_the_first_call(stub):
+def test_a_deputy_has_the_gradient_and_the_values_from_before_its_question(stub):
+    def on_step(commit: spareline.Commit) -> None:
+        total.add_(1)
+        if commit.step == 3 and run.is_main:
+            saved.append([it[0].item() for it in (model.weight.grad, total, state["average"])])
+        state["average"].lerp_(model.weight.detach(), 0.5)
+
+    stub.not_main_in, saved, model = {3}, [], climber()
+    total, state = torch.zeros(2), {"average": torch.zeros(2, 1)}
+    climb(model, run := run_of(model, state={"it": state}, on_step=on_step))
+    assert saved == [[-1, 3, 1.25]]
+
+
+@pytest.mark.parametrize("is_hook_finished", [False, True])
+def test_the_body_gets_a_step_once_whoever_has_finished_its_hook(stub, is_hook_finished: bool):
+    stub.not_main_in, stub.hooked_elsewhere = {3}, {3} if is_hook_finished else set()
+    hooks, bodies, extra_passes, model = [], [], [], climber()
+    run = run_of(model, on_step=lambda it: hooks.append((it.step, run.is_main)))
+    for batch in run.batches(lambda _: torch.ones(1), steps=4):
+        extra_passes.extend([run.current_step] * (run.is_warmup_pass and bool(hooks)))
+        model(batch).sum().backward()
+        if (commit := run.step()) and run.is_main:
+            bodies.append(commit.step)
+    assert hooks == [(1, True), (2, True), (3, not is_hook_finished), (4, True)]
+    assert (bodies, extra_passes) == ([1, 2, 3, 4], [3] * is_hook_finished)
+
+
+def test_only_a_question_of_the_hook_itself_waits(stub):
+    def on_step(commit: spareline.Commit) -> None:
+        (logger := threading.Thread(target=lambda: seen.append(run.is_main))).start()
+        logger.join()
+        with run.evaluating():
+            seen.append(run.adapter.is_main_so_far)
+
+    stub.not_main_in, seen, model = {6}, [], climber()
+    climb(model, run := run_of(model, on_step=on_step))
+    assert seen == [True] * 10 + [False] * 2
+
+
+def test_a_deputy_has_the_statistics_of_its_step(stub):
     def on_step(commit: spareline.Commit) -> None:
         load = commit.stats["load"].div_(2).tolist()
         seen.extend([(commit.stats["tokens"], load)] * run.is_main)

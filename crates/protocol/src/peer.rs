@@ -82,6 +82,9 @@ pub enum PeerMessage {
     /// To the other ranks of a group whose update needs all of them: the sender could not apply a
     /// step with them, and is fetching the state again.
     OutOfStep,
+    /// From a step's main group to its [deputies](crate::StepRecord::deputies): the script has left
+    /// its hook for that step.
+    HookFinished(Step),
     /// To the same ranks: while the sender's state or sums are still arriving, the last step that it
     /// could apply. They put off any later update. It is repeated at each heartbeat until it is none.
     Fetching(Option<Step>),

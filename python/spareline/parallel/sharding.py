@@ -228,14 +228,14 @@ class Sharding:
         self.group.router.abort("the ranks were asked for different steps")
         return False
 
-    def any_rank_owes(self, step: int, *, body: bool, hook: bool) -> tuple[bool, bool]:
-        """Whether some rank has yet to run the body after this step as its owner, and `on_step`."""
+    def any_rank_owes(self, step: int, owes: bool) -> bool:
+        """Whether some rank has yet to run the body after this step as its owner."""
         self._begin_task()
-        (agrees, body), (_, hook) = self.group.compare([step], body), self.group.compare([], hook)
+        agrees, owes = self.group.compare([step], owes)
         if not agrees:
             self.group.router.abort("the ranks were asked for different steps")
             self.group.router.check()
-        return body, hook
+        return owes
 
     def end_task(self) -> None:
         self.group.router.end_task()

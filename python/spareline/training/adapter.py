@@ -9,6 +9,7 @@ from torch import Tensor
 from spareline.training.applied_gradient import applied_to
 from spareline.training.loop import Loop
 from spareline.training.shared_evaluation import EvaluateShare
+from spareline.training.undoing import undoing_changes
 
 
 class Adapter:
@@ -40,6 +41,11 @@ class Adapter:
     def is_at_last_step(self) -> bool:
         """Whether `run.current_step` is the last that the script has asked for."""
         return self._loop.position.step == self._loop.trainer.last_step
+
+    @property
+    def is_main_so_far(self) -> bool:
+        """`run.is_main`, but in `on_step` it does not wait to see whether the main group fails."""
+        return self._loop.follow_up.is_main_group() and self._loop.trainer.setup.rank == 0
 
     @property
     def evaluating_depth(self) -> int:
@@ -115,8 +121,8 @@ class Adapter:
         return self._loop.shared_evaluation.share(name, function)
 
     def undoing_changes(self) -> AbstractContextManager[None]:
-        """For a hook that is called again. It copies the whole state, and puts it back after."""
-        return self._loop.follow_up.undoing_changes()
+        """For a start hook that is called again. It copies the whole state, and puts it back."""
+        return undoing_changes(self._loop.trainer)
 
     def leave_step_owed(self) -> None:
         """The body skips what follows the latest step, so its end must not count as that work."""

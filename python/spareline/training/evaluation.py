@@ -28,7 +28,6 @@ class Evaluations:
     def _block(self, name: str, seconds: float) -> Iterator[None]:
         trainer, group = self._trainer, self._trainer.setup.group
         with (
-            self._follow_up.evaluating(),
             trainer.state.buffers.preserved(),
             trainer.overlap.outside_pass(),
             self._link.in_user_code(seconds),

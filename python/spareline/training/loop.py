@@ -32,6 +32,7 @@ from spareline.connection import ask_to_finish
 from spareline.errors import ExitReason, GroupBroken, RunExit, refusal
 from spareline.training.check_time import CheckTime
 from spareline.training.crashes import Crashes, report_bad_batch
+from spareline.training.deputy import Deputy
 from spareline.training.entry import Entry
 from spareline.training.evaluation import Evaluations
 from spareline.training.extra_batches import ExtraBatches
@@ -102,6 +103,7 @@ class Loop:
         self._extra = ExtraBatches(trainer, position, link, self._feed)
         self.crashes = Crashes(trainer, position, self._feed.later_loads.refuse_edits)
         self.follow_up = FollowUp(trainer)
+        self.deputy = Deputy(trainer, link, self.follow_up)
         self.evaluations = Evaluations(trainer, link, self.follow_up, self.crashes)
         self.shared_evaluation = SharedEvaluation(
             trainer, position, link, self.follow_up, self.crashes, self.checks.halting
@@ -109,7 +111,9 @@ class Loop:
         self._warmup = WarmUp(trainer, position, self._feed, self.checks.warmup)
         self.may_capture = self._warmup.captures.ask
         self._meeting = None if trainer.sharding is None else Meeting(trainer.sharding)
-        self._takeover = Takeover(trainer, position, link, self.follow_up, self.evaluations)
+        self._takeover = Takeover(
+            trainer, position, link, self.follow_up, self.evaluations, self.deputy
+        )
         self._stage = Stage.NEW
         #: The task that has led to this stage.
         self._task: Task | None = None
@@ -428,8 +432,10 @@ class Loop:
             position.step, position.unused_steps = task.step - task.unused_steps, task.unused_steps
             position.script_step = task.step if task.whole else None
             position.may_hold_garbage = sharding is not None and sharding.collective_update
-            self.follow_up.before_update(task)
-            with self.trainer.updating():
+            if task.is_first_participant and task.is_participant:
+                self.follow_up.begin(task.step)
+            as_deputy = self.deputy.applying(task, is_for_body=self._is_for_body(task))
+            with self.trainer.updating(), as_deputy:
                 done = self.trainer.serve(task)
             if self.trainer.update.hook.put_off or not isinstance(done, Done.Applied):
                 self.follow_up.abandon()
@@ -575,7 +581,7 @@ class Loop:
     def stop(self) -> None:
         """`Run.stop`."""
         step, group = self.position.script_step, self.trainer.setup.group
-        if step is None or self.link.connection is None or self.follow_up.has_counted_twice():
+        if step is None or self.link.connection is None:
             return
         signals.note_stop()
         self.follow_up.goes_on = False

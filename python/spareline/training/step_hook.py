@@ -1,16 +1,15 @@
-"""Calls the script's `on_step`, and notes what is needed if its work is cut short."""
+"""Calls the script's `on_step`, and keeps a SIGTERM from leaving the state half updated."""
 
 import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 from traceback import walk_tb
 
 from spareline import signals, torch_compat
 from spareline._native import SparelineError, has_caught_sigterm
 from spareline.data.microbatches import _pause_generators
 from spareline.errors import GroupBroken, RunExit
-from spareline.flags import Flags
 from spareline.layout import local
 from spareline.state.attributes import differences
 from spareline.state.digest import of_tensors
@@ -22,17 +21,14 @@ from spareline.training.small_state import SmallState
 class StepHook:
     def __init__(self, state: State) -> None:
         self._state = state
-        #: False if `Run.on_takeover` takes the place of a second call.
-        self.may_be_repeated = True
         #: Whether it may call collectives, so that one rank cannot call it again by itself.
         self.is_collective = False
-        #: The state at the start of the latest call, and when it first asked for the main group.
-        self._moments: list[SmallState] = []
-        #: The plain variables that it has set, such as the time of the latest export.
-        self.flags = Flags()
-        #: Whether that call may have had work for the main group.
-        self.has_work = False
-        self._is_running = False
+        #: Called when this rank has left the hook, or with collectives, when all ranks have.
+        self.on_left: Callable[[], None] = lambda: None
+        #: Whether the latest call has asked for the main group, and so may have had work for that.
+        self.has_asked = False
+        #: The thread that is in the hook.
+        self._thread: threading.Thread | None = None
         #: What it has raised after a SIGTERM. The loop raises that once the update is over.
         self.put_off: BaseException | None = None
         #: The parts of the state that any call has changed.
@@ -45,12 +41,7 @@ class StepHook:
             self._versions(),
             state.attributes.read(),
         )
-        self._moments = [SmallState.of(state, extras)] if self.may_be_repeated else []
-        self.has_work, self._is_running = False, True
-        complete, self.flags = None, Flags(only_plain=True)
-        noting = (
-            self.flags.noting(on_step, lambda: self.has_work) if self._moments else nullcontext()
-        )
+        self.has_asked, self._thread, complete = False, threading.current_thread(), None
 
         def changed() -> set[str]:
             written = {name for name, _ in self._versions().items() - versions.items()}
@@ -58,7 +49,7 @@ class StepHook:
             return {*written, *entries, *differences(attributes, state.attributes.read())}
 
         try:
-            with self._putting_off_exits(), noting:
+            with self._putting_off_exits():
                 # This comes last, because the script's handler may run at any point before it.
                 complete = self._prepare_to_complete(on_step)
                 on_step()
@@ -72,17 +63,12 @@ class StepHook:
                 raise
             if not (_was_last_line(error) or usual <= changed() or (complete and complete())):
                 raise
-            self.put_off, self.has_work = self.put_off or error, True
+            self.put_off = self.put_off or error
         finally:
-            self._is_running = False
+            self._thread = None
+        if not self.is_collective:
+            self.on_left()
         self._ever_changed |= changed()
-        # An average that was replaced before the question is put right there, without a copy.
-        now = state.extras.read() if self.has_work else {}
-        self._moments = [
-            it.with_tensors_gone_from(now, also_replaced=index > 0)
-            for index, it in enumerate(self._moments)
-            if self.has_work
-        ]
 
     def _prepare_to_complete(self, on_step: Callable[[], object]) -> Callable[[], bool] | None:
         """After a SIGTERM, it may raise on a flag that the script's handler has set.
@@ -95,7 +81,7 @@ class StepHook:
 
         def complete() -> bool:
             with suppress(Exception, SystemExit, KeyboardInterrupt):
-                start.put_into(self._state, is_start=True)
+                start.put_into(self._state)
                 if self._digest() == digest:
                     resume()
                     with signals.flags.hidden():
@@ -114,20 +100,11 @@ class StepHook:
         live.tensors |= {k: it for k, it in buffers.items() if it is not None}
         return of_tensors(live.tensors), repr((live.values, state.attributes.read()))
 
-    def note_question(self) -> None:
-        """The script asks whether this is the main group."""
-        if self._is_running and not self.has_work:
-            self.has_work = True
-            self._moments += [SmallState.of(self._state)] if self._moments else []
-
-    def moments(self) -> list[SmallState]:
-        """For a second call. Ask for them when the update is over."""
-        return [it.on_cpu(self._state) for it in self._moments if self.has_work]
-
-    def with_own_tensors(self, moments: list[SmallState]) -> list[SmallState]:
-        """Adds what the latest call has taken out of the state."""
-        pairs = zip(moments, self._moments, strict=False)
-        return [it._replace(large=own.large) for it, own in pairs] or moments
+    def note_question(self) -> bool:
+        """The script asks for the main group. Returns whether that is the hook's first question."""
+        is_first = self._thread is threading.current_thread() and not self.has_asked
+        self.has_asked |= is_first
+        return is_first
 
     def _versions(self) -> dict[str, int]:
         live = {k: getattr(*place) for k, place in self._state.buffers.places.items()}
@@ -138,10 +115,10 @@ class StepHook:
     @contextmanager
     def _putting_off_exits(self) -> Iterator[None]:
         """After a SIGTERM, `sys.exit` returns, so that the rest of the update takes place."""
-        exit_now, thread = sys.exit, threading.current_thread()
+        exit_now = sys.exit
 
         def exit_later(status: str | int | None = None, /) -> None:
-            is_ours = self._is_running and threading.current_thread() is thread
+            is_ours = self._thread is threading.current_thread()
             if not (is_ours and has_caught_sigterm()) or sys.exception() is not None:
                 exit_now(status)
             self.put_off = self.put_off or SystemExit(status)

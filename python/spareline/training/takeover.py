@@ -2,6 +2,7 @@
 
 from contextlib import ExitStack
 
+from spareline.training.deputy import Deputy
 from spareline.training.evaluation import Evaluations
 from spareline.training.follow_up import FollowUp
 from spareline.training.link import Link
@@ -18,9 +19,10 @@ class Takeover:
         link: Link,
         follow_up: FollowUp,
         evaluations: Evaluations,
+        deputy: Deputy,
     ) -> None:
         self._trainer, self._position, self._link = trainer, position, link
-        self._follow_up, self._evaluations = follow_up, evaluations
+        self._follow_up, self._evaluations, self._deputy = follow_up, evaluations, deputy
         #: The step by its number in the log.
         self._step = 0
         self._commit: Commit | None = None
@@ -30,11 +32,11 @@ class Takeover:
         trainer, position, follow_up = self._trainer, self._position, self._follow_up
         self._step = step
         during_pass.enter_context(trainer.modes.preserved())
-        owes, owes_hook = follow_up.finished != step, follow_up.may_owe_hook(step)
+        owes = follow_up.finished != step
         position.step, position.log_step = step - unused_steps, step
         trainer.is_main_group = True
         if trainer.sharding is not None:
-            owes, owes_hook = trainer.sharding.any_rank_owes(step, body=owes, hook=owes_hook)
+            owes = trainer.sharding.any_rank_owes(step, owes)
         if not owes:
             return False
         follow_up.finished = 0
@@ -47,8 +49,7 @@ class Takeover:
             follow_up.end()
             return False
         during_pass.enter_context(self._link.in_user_code(0))
-        if owes_hook:
-            follow_up.repeat_hook(step, position.step)
+        self._deputy.name_lost_work(step, position.step)
         self._commit, position.script_step = trainer.commit_of(step, position.step), None
         return True
 

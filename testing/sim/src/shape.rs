@@ -52,6 +52,8 @@ pub struct Script {
     pub is_declared: bool,
     /// Whether it is a trainer's end of an epoch, for which the other groups hold back their pass.
     pub has_barrier: bool,
+    /// Whether the work is in `on_step`, where deputies wait for it.
+    pub is_in_hook: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -274,6 +276,7 @@ impl Shape {
             follow_up_time: rng.up_to(self.compute_time / 2),
             is_declared: true,
             has_barrier: rng.chance(0.5),
+            is_in_hook: rng.chance(0.4),
         });
     }
 

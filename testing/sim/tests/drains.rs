@@ -473,8 +473,13 @@ fn a_host_that_is_drained_in_a_long_pass_is_not_killed_as_hung() {
 #[test]
 fn an_evaluation_before_a_replacements_first_step_does_not_keep_its_group_out() {
     for step in [2, 3] {
-        let script =
-            Script { every: 4, follow_up_time: SECOND * 9, is_declared: true, has_barrier: true };
+        let script = Script {
+            every: 4,
+            follow_up_time: SECOND * 9,
+            is_declared: true,
+            has_barrier: true,
+            is_in_hook: false,
+        };
         let mut shape = Shape {
             script: Some(script),
             own_exchange: true,

@@ -9,6 +9,7 @@ mod corners;
 mod culprits;
 mod cut_off_leaders;
 mod dead_paths;
+mod deputies;
 mod drains;
 mod durable_commits;
 mod first_copies;

@@ -152,8 +152,13 @@ fn a_hang_in_a_sharded_group_that_the_quorum_needs_costs_under_30_s_if_a_spare_i
 #[test]
 #[should_panic(expected = "9c8-K61")]
 fn a_main_group_that_dies_at_its_commit_costs_under_30_s() {
-    let script =
-        Script { every: 1000, follow_up_time: secs(1), is_declared: true, has_barrier: false };
+    let script = Script {
+        every: 1000,
+        follow_up_time: secs(1),
+        is_declared: true,
+        has_barrier: false,
+        is_in_hook: false,
+    };
     let shape = Shape {
         script: Some(script),
         compute_time: secs(18),

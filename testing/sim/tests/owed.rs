@@ -16,8 +16,13 @@ fn evaluating(groups: u32, ranks: u32, change: impl Fn(&mut Script)) -> World {
 }
 
 fn evaluating_in(shape: Shape, change: impl Fn(&mut Script)) -> World {
-    let mut script =
-        Script { every: 10, follow_up_time: WORK, is_declared: true, has_barrier: false };
+    let mut script = Script {
+        every: 10,
+        follow_up_time: WORK,
+        is_declared: true,
+        has_barrier: false,
+        is_in_hook: false,
+    };
     change(&mut script);
     let shape = Shape {
         script: Some(script),
@@ -232,8 +237,13 @@ fn a_spare_that_comes_after_the_repeat_still_replaces_the_hung_owner() {
 #[test]
 fn the_wait_for_the_owner_makes_no_group_look_slow() {
     for follow_up_time in [105, 110, 115, 120].map(Duration::from_millis) {
-        let script =
-            Some(Script { every: 1, follow_up_time, is_declared: true, has_barrier: true });
+        let script = Some(Script {
+            every: 1,
+            follow_up_time,
+            is_declared: true,
+            has_barrier: true,
+            is_in_hook: false,
+        });
         let compute_time = Duration::from_millis(170);
         let mut shape = Shape { script, own_exchange: true, compute_time, ..Shape::plain(6, 1) };
         shape.spec.min_groups = 1;
@@ -253,4 +263,13 @@ fn a_new_leader_counts_the_whole_of_an_evaluation() {
         _ => None,
     });
     assert!(matches!(evaluated, Some(14..=16)), "{evaluated:?}");
+}
+
+#[test]
+fn the_work_of_a_silent_owner_is_repeated_although_the_quorum_needs_the_next_group() {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(3, 1) };
+    shape.spec.min_groups = 2;
+    let mut world = evaluating_in(shape, |_| {});
+    world.inflict(Fault::Hang { node: holder(&world, "g0r0"), is_deaf: false }, FOR_GOOD);
+    assert_eq!(commit_within(&mut world, 29), (vec![0, 1], true));
 }

@@ -244,6 +244,15 @@ fn log(run_state: &RunState, change: &Change) {
                 "{to} repeats what follows step {step}, which its main group may not have finished"
             )
         }
+        Change::Debt { step, how: Settlement::ToDeputy(to) } => {
+            info!("{to} takes over on_step of step {step}, which its main group has not finished")
+        }
+        Change::Debt { step, how: Settlement::Hook(spareline_protocol::Hook::Released) } => {
+            warn!("the job is ending, so no group waits any longer for on_step of step {step}")
+        }
+        Change::Debt { step, how: Settlement::Hook(spareline_protocol::Hook::Lost) } => {
+            warn!("no group has finished on_step of step {step}, so the job will fail at its end")
+        }
         Change::Debt { step, how: Settlement::GivenUp } => {
             warn!("what follows step {step} is given up, since three groups were lost in it")
         }

@@ -105,6 +105,11 @@ impl ActivityTracker {
         }
     }
 
+    /// For how long the script's hook has waited for its turn, if it still does.
+    pub fn wait_for_turn(&self) -> Option<Duration> {
+        self.progress.waits_for_turn.then_some(self.progress.wait_for_turn)
+    }
+
     /// How long the trainer has had its task.
     pub fn task_time(&self, now: Now) -> Duration {
         now.saturating_sub(self.began_at)
@@ -175,6 +180,8 @@ impl ActivityTracker {
     pub fn report(&self, now: Now, task: Option<InFlight>, group_version: u64) -> Activity {
         let own_time = self.elapsed(now);
         let (phase, elapsed, waits_for) = match (self.progress.script, self.doing) {
+            // A deputy waits for the main group, so it is never the one that is late.
+            _ if self.progress.waits_for_turn => (HostPhase::Update, Duration::ZERO, None),
             (Some((ScriptPhase::UserCode, elapsed)), _) => (HostPhase::UserCode, elapsed, None),
             (Some((ScriptPhase::LoadBatch, elapsed)), _) => (HostPhase::LoadBatch, elapsed, None),
             (None, Doing::Waiting((phase, blocker))) => (phase, own_time, blocker),

@@ -1,7 +1,7 @@
 //! This host's part in [what follows a step](spareline_protocol::Owed): telling the leader how far
 //! the script is, holding back a pass for the owner, and giving the script a step whose owner is lost.
 
-use spareline_protocol::{EvaluationAnswer, EvaluationId, FollowUp, Owed, Step};
+use spareline_protocol::{EvaluationAnswer, EvaluationId, FollowUp, HookReport, Owed, Step};
 
 use super::{
     task::Task,
@@ -47,10 +47,10 @@ impl FollowUps {
         self.evaluation.take_if(|it| *it == id && !goes_on);
     }
 
-    pub fn report(&self, view: &ClusterView) -> Option<FollowUp> {
+    pub fn report(&self, view: &ClusterView, hook: Option<(Step, HookReport)>) -> Option<FollowUp> {
         let awaits = self.awaited.filter(|_| self.is_waiting(view));
         let evaluates = self.evaluation.map(|it| it.step);
-        self.script.map(|it| FollowUp { awaits, evaluates, ..it })
+        self.script.map(|it| FollowUp { awaits, evaluates, hook, ..it })
     }
 
     pub fn is_waiting(&self, view: &ClusterView) -> bool {
@@ -81,6 +81,9 @@ impl FollowUps {
     }
 }
 
+/// A deputy that has taken over the hook is given the rest of the work by a later entry.
 fn own_debt(view: &ClusterView) -> Option<Owed> {
-    view.round.owed.filter(|it| it.owner.is_some() && it.owner == view.member_of())
+    view.round
+        .owed
+        .filter(|it| it.owner.is_some() && it.owner == view.member_of() && !it.is_with_deputy)
 }

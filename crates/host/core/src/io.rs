@@ -93,7 +93,13 @@ pub enum Event {
     HasScript {
         /// See [`spareline_protocol::FollowUp::takes_from_late_owner`].
         takes_from_late_owner: bool,
+        /// Whether it has a hook that runs in each update. It then gets an [`Effect::Turn`] for each step.
+        has_hook: bool,
     },
+    /// The script has left its hook for this step, whether or not that had the main group's work.
+    LeftHook(Step),
+    /// The script has been given this step again, but cannot make up for the work in its hook.
+    LostHook(Step),
     /// The script has finished what follows a step in its main group.
     FollowedUp {
         /// That step.
@@ -192,6 +198,21 @@ pub enum Effect {
     SumSettled(u64),
     /// Answers an [`Event::Evaluation`].
     Evaluation(EvaluationId, EvaluationAnswer),
+    /// Replaces the last such effect, whatever its step. It comes before the task that applies the step.
+    Turn(Step, Turn),
+}
+
+/// What the script's hook is to do about the work that only the main group does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    /// The host is a deputy, and its answer is still open.
+    Wait,
+    /// Do the work.
+    Take,
+    /// Leave it out, because an owner has finished it.
+    Finished,
+    /// Leave it out, although it may be unfinished.
+    Pass,
 }
 
 impl Effect {

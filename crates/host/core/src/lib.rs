@@ -41,6 +41,7 @@ mod allotment;
 mod backpressure;
 mod blocks;
 mod control;
+mod deputy;
 mod follow_up;
 mod io;
 mod late_ranks;

@@ -224,6 +224,10 @@ pub struct TaskProgress {
     pub user_code: Duration,
     /// The time spent in [`ScriptPhase::LoadBatch`].
     pub load_batch: Duration,
+    /// Whether the script's hook is waiting for its [turn](crate::Turn) at this moment.
+    pub waits_for_turn: bool,
+    /// The time spent in that wait.
+    pub wait_for_turn: Duration,
     /// The time spent on checksums since the pass has ended.
     pub checks: Duration,
     /// How long it took to connect to the other groups, if this exchange is the first on those connections.
@@ -235,7 +239,7 @@ pub struct TaskProgress {
 impl TaskProgress {
     /// The time that says nothing about the health of the machine.
     pub fn script_time(&self) -> Duration {
-        self.user_code + self.load_batch
+        self.user_code + self.load_batch + self.wait_for_turn
     }
 }
 

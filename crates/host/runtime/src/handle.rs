@@ -153,8 +153,23 @@ impl Host {
     }
 
     /// See [`Event::HasScript`].
-    pub fn report_script(&self, takes_from_late_owner: bool) {
-        self.tell(Local::Event(Event::HasScript { takes_from_late_owner }));
+    pub fn report_script(&self, takes_from_late_owner: bool, has_hook: bool) {
+        self.tell(Local::Event(Event::HasScript { takes_from_late_owner, has_hook }));
+    }
+
+    /// What the script's hook for this step is to do. A deputy waits up to `timeout` for the answer.
+    pub fn turn(&self, step: Step, timeout: Duration) -> spareline_host_core::Turn {
+        self.task_queue.turn(step, timeout)
+    }
+
+    /// See [`Event::LostHook`].
+    pub fn report_lost_hook(&self, step: Step) {
+        self.tell(Local::Event(Event::LostHook(step)));
+    }
+
+    /// See [`Event::LeftHook`].
+    pub fn report_hook(&self, step: Step) {
+        self.tell(Local::Event(Event::LeftHook(step)));
     }
 
     /// Says that the script has finished what follows this step in its main group. The leader hears of

@@ -84,6 +84,11 @@ impl Progress {
         self.0.lock().at_work_until = Some(Instant::now() + lasting);
     }
 
+    /// Sets [`TaskProgress::waits_for_turn`].
+    pub fn set_waiting_for_turn(&self, is_waiting: bool) {
+        self.0.lock().set_waiting_for_turn(Instant::now(), is_waiting);
+    }
+
     pub(crate) fn on_task_issued(&self) {
         self.0.lock().reset(Instant::now());
     }
@@ -107,6 +112,7 @@ struct Counters {
     excused_until: Option<Instant>,
     user_code: Stopwatch,
     load_batch: Stopwatch,
+    wait_for_turn: Stopwatch,
     at_work_until: Option<Instant>,
     is_checking: bool,
     checks: Stopwatch,
@@ -140,6 +146,14 @@ impl Counters {
         self.time_checks(now);
     }
 
+    /// A wait inside a declared block is neither the script's time nor silence.
+    fn set_waiting_for_turn(&mut self, now: Instant, is_waiting: bool) {
+        self.wait_for_turn.set_running(now, is_waiting);
+        let is_in_block = matches!(self.script, Some((ScriptPhase::UserCode, _)));
+        self.user_code.set_running(now, is_in_block && !is_waiting);
+        self.note_script_progress(now);
+    }
+
     fn excuse_script(&mut self, now: Instant, longest: Duration) {
         if self.script.is_none() || self.excused_until.is_some() {
             self.set_script_phase(now, Some(ScriptPhase::UserCode));
@@ -156,7 +170,9 @@ impl Counters {
     fn reset(&mut self, now: Instant) {
         (self.collectives, self.held_up) = (0, Duration::ZERO);
         (self.is_checking, self.checks, self.checks_max, self.connect) = Default::default();
-        for stopwatch in [&mut self.blocked, &mut self.user_code, &mut self.load_batch] {
+        for stopwatch in
+            [&mut self.blocked, &mut self.user_code, &mut self.load_batch, &mut self.wait_for_turn]
+        {
             stopwatch.reset(now);
         }
     }
@@ -174,6 +190,8 @@ impl Counters {
             script: self.script.map(|(phase, since)| (phase, now.saturating_duration_since(since))),
             user_code: self.user_code.read(now),
             load_batch: self.load_batch.read(now),
+            waits_for_turn: self.wait_for_turn.running_since.is_some(),
+            wait_for_turn: self.wait_for_turn.read(now),
             checks: self.checks.read(now).min(self.checks_max.unwrap_or(Duration::MAX)),
             connect: self.connect,
             is_at_work: self.at_work_until.is_some_and(|until| now < until),

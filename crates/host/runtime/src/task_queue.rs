@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use spareline_host_core::{GroupMembers, Roster, Task};
+use spareline_host_core::{GroupMembers, Roster, Task, Turn};
 use spareline_protocol::{Ending, EvaluationAnswer, EvaluationId, Peer, Step};
 
 /// What a trainer is to do next.
@@ -60,6 +60,8 @@ struct Shared {
     settled_sum: Option<u64>,
     /// The leader's latest answer in a shared evaluation, until the trainer takes it.
     evaluation: Option<(EvaluationId, EvaluationAnswer)>,
+    /// What the hook of the latest step is to do.
+    turn: Option<(Step, Turn)>,
 }
 
 impl Shared {
@@ -122,6 +124,19 @@ impl TaskQueue {
                 .is_some_and(|it| it.0 == id && it.1 != EvaluationAnswer::Wait)
         };
         self.wait(timeout, has_news).evaluation.take().filter(|it| it.0 == id).map(|it| it.1)
+    }
+
+    pub fn set_turn(&self, step: Step, turn: Turn) {
+        self.change(|shared| shared.turn = Some((step, turn)));
+    }
+
+    /// It is [`Turn::Wait`] only after the whole `timeout`.
+    pub fn turn(&self, step: Step, timeout: Duration) -> Turn {
+        let turn = |shared: &Shared| match shared.turn.filter(|it| it.0 == step) {
+            Some((_, turn)) if turn != Turn::Wait || shared.ending.is_none() => turn,
+            _ => Turn::Pass,
+        };
+        turn(&self.wait(timeout, |shared| turn(shared) != Turn::Wait))
     }
 
     pub fn result(&self) -> Option<RunResult> {

@@ -8,7 +8,9 @@ use std::{
 use anyhow::Context;
 use parking_lot::Mutex;
 use pyo3::{IntoPyObjectExt, exceptions::PyValueError, prelude::*};
-use spareline_host::{self as host, Cancel, Next, Progress, Rosters, ScriptPhase, Snapshotter};
+use spareline_host::{
+    self as host, Cancel, Next, Progress, Rosters, ScriptPhase, Snapshotter, Turn,
+};
 use spareline_protocol::{
     Chunk, Digest, Ending, EvaluationAnswer, EvaluationId, EvaluationRequest, Figures, Generation,
     HostJob, Model, Peer, PlacementHint, Refusal, Script, Step, Trait, VerdictRequest,
@@ -375,8 +377,39 @@ impl Host {
     }
 
     /// The script may do work after a step, which is then owed.
-    fn report_script(&self, takes_from_late_owner: bool) -> PyResult<()> {
-        self.running().map(|host| host.report_script(takes_from_late_owner))
+    fn report_script(&self, takes_from_late_owner: bool, has_hook: bool) -> PyResult<()> {
+        self.running().map(|host| host.report_script(takes_from_late_owner, has_hook))
+    }
+
+    /// Whether `on_step` of this step has to do the main group's work. A deputy waits for the answer,
+    /// without the GIL.
+    fn await_turn(&self, py: Python<'_>, step: u64) -> PyResult<bool> {
+        let host = self.running()?;
+        self.progress.set_waiting_for_turn(true);
+        let turn = loop {
+            match py.detach(|| host.turn(Step(step), SIGNAL_POLL)) {
+                Turn::Wait if let Err(error) = py.check_signals() => break Err(error),
+                Turn::Wait => {}
+                turn => break Ok(turn),
+            }
+        };
+        self.progress.set_waiting_for_turn(false);
+        Ok(turn? == Turn::Take)
+    }
+
+    /// Whether some main group is known to have finished `on_step` of this step.
+    fn is_hook_finished(&self, step: u64) -> PyResult<bool> {
+        self.running().map(|host| host.turn(Step(step), Duration::ZERO) == Turn::Finished)
+    }
+
+    /// No group can do the work in `on_step` of this step any more.
+    fn report_lost_hook(&self, step: u64) -> PyResult<()> {
+        self.running().map(|host| host.report_lost_hook(Step(step)))
+    }
+
+    /// The script has left `on_step` of this step.
+    fn report_hook(&self, step: u64) -> PyResult<()> {
+        self.running().map(|host| host.report_hook(Step(step)))
     }
 
     /// The script has finished what follows this step in its main group.

@@ -349,7 +349,7 @@ class Loop:
         self._learning_rate = self._trainer._get_learning_rate()
         self._trainer.lr_scheduler.step()
         self._seek(commit.step)
-        if not self.run.is_main:
+        if not self.run.adapter.is_main_so_far:
             self._set_main(False)
         with self._inputs.unchanged():
             self._call_at_commit("on_step_end")

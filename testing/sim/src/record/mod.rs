@@ -49,6 +49,13 @@ pub struct FollowUps {
     pub handovers: u32,
     /// The log has let the run go on without it, for a reason that the rule allows.
     pub is_waived: bool,
+    /// The slots whose hook has begun the main group's work, and those that have finished it.
+    pub hook_begun: Vec<spareline_protocol::Slot>,
+    pub hook_finished: Vec<spareline_protocol::Slot>,
+    /// Whether a rank of a joint update has taken that work or left it out, by group and version.
+    pub joint_answers: BTreeMap<(spareline_protocol::GroupId, u64), bool>,
+    /// The job will fail for that work.
+    pub is_hook_named: bool,
 }
 
 #[derive(Default)]

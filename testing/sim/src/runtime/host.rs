@@ -80,6 +80,7 @@ impl World {
         match background_work {
             BackgroundWork::Task(number) => self.go_on_with_task(node, number),
             BackgroundWork::FollowUp => self.go_on_with_follow_up(node),
+            BackgroundWork::Hook => self.go_on_with_hook(node),
             BackgroundWork::Snapshot(id, chunk) => {
                 let snapshot = self.take_snapshot(node, chunk);
                 let (whole, is_copied) = (Chunk { index: 0, of: 1 }, snapshot.is_some());
@@ -234,6 +235,7 @@ impl World {
             Effect::SumSettled(step) => {
                 self.check_script_waited(node, spareline_protocol::Step(step))
             }
+            Effect::Turn(step, turn) => self.on_turn(node, step, turn),
             Effect::FinishNoted(step) => self.note_returned_stop(step),
             Effect::Coordinators(_) | Effect::Evaluation(..) | Effect::Exchanging(_) => {}
         }

@@ -6,6 +6,7 @@ mod buffer;
 mod coordinator;
 mod data;
 mod faults;
+mod hook;
 mod host;
 mod monitor;
 mod native_groups;

@@ -15,12 +15,13 @@ use crate::{
     world::World,
 };
 
-const POLL: Duration = ms(100);
+pub(super) const POLL: Duration = ms(100);
 
 impl World {
     pub(super) fn begin_follow_up(&mut self, node: Node, step: Step) {
         let Some(script) = self.shape.script else { return };
-        let takes = script.follow_up_time * u32::from(step.0.is_multiple_of(script.every));
+        let is_long = step.0.is_multiple_of(script.every) && !script.is_in_hook;
+        let takes = script.follow_up_time * u32::from(is_long);
         self.check_follow_up_begins(node, step);
         if script.is_declared && !takes.is_zero() {
             self.tell_later(node, Event::AwaitSum(step.0));

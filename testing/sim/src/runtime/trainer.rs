@@ -217,7 +217,7 @@ impl World {
         else {
             return;
         };
-        if trainer.follow_up.is_some() {
+        if trainer.follow_up.is_some() || trainer.hook.is_some() {
             return; // Its end looks at the task again.
         }
         // The script's work has put the task off, and a later look is due.
@@ -432,6 +432,12 @@ impl World {
     }
 
     fn answer(&mut self, node: Node, done: Done) {
+        if let Some(done) = self.begin_hook(node, done) {
+            self.answer_after_hook(node, done);
+        }
+    }
+
+    pub(super) fn answer_after_hook(&mut self, node: Node, done: Done) {
         if let Some(running) = &mut self.hosts[node.0].trainer.running {
             match (&running.task, &done) {
                 (
@@ -441,6 +447,7 @@ impl World {
                 // The pass of a repeat is over, and the answer comes after the script's work.
                 (&Task::Repeat { step, .. }, Done::Repeated) if !running.is_repeated => {
                     running.is_repeated = true;
+                    self.name_unfinished_hook(node, step);
                     self.begin_follow_up(node, step);
                     return;
                 }
@@ -490,7 +497,10 @@ impl World {
                 if let Some(script) = self.shape.script {
                     self.tell_later(
                         node,
-                        Event::HasScript { takes_from_late_owner: script.has_barrier },
+                        Event::HasScript {
+                            takes_from_late_owner: script.has_barrier,
+                            has_hook: script.is_in_hook,
+                        },
                     );
                 }
                 Done::Prepared(layout)

@@ -56,6 +56,8 @@ pub enum BackgroundWork {
     Task(u64),
     /// The script's work after a step.
     FollowUp,
+    /// The same in its hook.
+    Hook,
     Snapshot(SnapshotId, Chunk),
     Save(SnapshotId, ShardId),
     ShardStore(Box<ShardStoreWork>),

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-use spareline_host_core::{GroupMembers, Task};
+use spareline_host_core::{Done, GroupMembers, Task, Turn};
 use spareline_protocol::{Generation, Peer, Slot, Step};
 
 use crate::{model::Slice, state::node::Node, time::Time};
@@ -45,6 +45,12 @@ pub struct Trainer {
     pub stop: Stop,
     /// The script's work after a step, which comes before its next task.
     pub follow_up: Option<FollowUp>,
+    /// The script's hook, while the update's answer waits for that.
+    pub hook: Option<HookCall>,
+    /// What the host has last said about the hook.
+    pub turn: Option<(Step, Turn)>,
+    /// The latest step whose hook has no more to do in this process.
+    pub hooked: Step,
     /// The latest step whose pass it has held back for the owner of the step before.
     pub deferred: Step,
     pub task_began_at: Time,
@@ -89,6 +95,20 @@ impl Stop {
 
 pub struct FollowUp {
     pub step: Step,
+    pub left: Duration,
+    pub progressed_at: Time,
+}
+
+pub struct HookCall {
+    pub step: Step,
+    pub done: Done,
+    pub began_at: Time,
+    /// `None` while it waits for its turn.
+    pub has_turn: Option<bool>,
+    pub is_main_group: bool,
+    pub has_worked: bool,
+    pub waited: Duration,
+    pub user_code: Duration,
     pub left: Duration,
     pub progressed_at: Time,
 }

@@ -2,17 +2,19 @@
 //!
 //! An owner computes the next step only after that work, so the next commit settles the debt, and a
 //! step without a fault needs no entry here. The journal's `what-follows-a-step-is-owed.md` has the
-//! reasons.
+//! reasons, and `deputies.md` those for the wait in the script's hook.
 
 use std::time::Duration;
 
-use spareline_protocol::{FollowUp, GroupId, HostId, HostPhase, Incarnation, Step};
+use spareline_protocol::{
+    DEPUTIES, FollowUp, GroupId, Hook, HookReport, HostId, HostPhase, Incarnation, NeedsGroup, Step,
+};
 
-use super::View;
+use super::{Presence, View};
 use crate::run_state::{Cause, Debt, Entry, Evidence, Role, Settlement, Unfinished};
 
 /// The work itself may be what ends its processes, and must not take every group in turn.
-const HANDOVERS_MAX: u32 = 2;
+const HANDOVERS_MAX: u32 = DEPUTIES;
 /// A host needs this long to see that undeclared code is at work, and to say so.
 const SIGN_OF_WORK_WAIT: Duration = Duration::from_millis(2500);
 
@@ -50,29 +52,114 @@ fn settle_unfinished(view: View, work: &Unfinished) -> Option<Entry> {
 
 fn settle_latest(view: View) -> Option<Entry> {
     let debt = view.run_state.debt()?;
-    let is_awaited = || view.run_state.participants().iter().any(|it| is_waiting(view, it));
+    let is_awaited = || {
+        view.run_state.participants().iter().any(|it| holds_pass_back(view, it))
+            || view.run_state.deputies().any(|it| waits_in_hook(view, it))
+    };
+    let has_lost_hook = |host| hook_report(view, host) == Some(HookReport::Lost);
+    if debt.handovers > 0
+        && matches!(debt.hook, Hook::Open | Hook::Released)
+        && !is_hook_finished(view, debt)
+        && debt.processes.iter().any(|&it| is_every(view, &[it], has_lost_hook))
+    {
+        return Some(Entry::Debt { step: debt.step, how: Settlement::Hook(Hook::Lost) });
+    }
     // The next job, or the next leader, could not ask the owner.
-    if !(debt.is_lost || view.is_paused() || is_awaited()) {
+    if !(debt.is_lost || debt.is_with_deputy || view.is_paused() || is_awaited()) {
         return None;
     }
     let how = if debt.owners().any(|it| has_finished(view, it, debt.step)) {
         Settlement::Finished
+    } else if let Some(how) = settle_hook(view, debt) {
+        how
     } else if debt.is_lost {
         after_loss(view, debt)?
+    } else if debt.is_with_deputy && is_at_rest(view, debt.owner) {
+        Settlement::RestToDeputy
     } else {
         return None;
     };
     Some(Entry::Debt { step: debt.step, how })
 }
 
-/// Whether all ranks of the group hold back their next pass until the owner has finished.
-pub(super) fn is_waiting(view: View, group: GroupId) -> bool {
-    view.is_every_rank(group, |host| awaits_owner(view, host))
+/// The entry that ends the deputies' wait, or tells a later owner that the hook needs no deputy.
+fn settle_hook(view: View, debt: &Debt) -> Option<Settlement> {
+    let run_state = view.run_state;
+    if debt.hook != Hook::Finished && is_hook_finished(view, debt) {
+        return Some(Settlement::Hook(Hook::Finished));
+    }
+    let is_able = |&it: &GroupId| view.is_paused() || run_state.participants().contains(it);
+    let mut waiting = run_state.deputies().filter(is_able).filter(|&it| waits_in_hook(view, it));
+    let to = waiting.find(|&it| debt.is_lost || it != debt.owner)?;
+    if debt.hook != Hook::Open {
+        return None;
+    }
+    if view.is_paused() && run_state.deadline().is_some() {
+        return Some(Settlement::Hook(Hook::Released));
+    }
+    // A rank that could still hear from the lost owner might answer otherwise than its mates, and
+    // leave them in a collective.
+    let goes_by_log = |host| {
+        !view.is_alive(host)
+            || view.needs_group(host) != NeedsGroup::ToUpdate
+            || matches!(hook_report(view, host), Some(HookReport::Open { goes_by_log: true, .. }))
+    };
+    let is_due =
+        (debt.is_lost || has_failed_in_pause(view, debt)) && view.members(to).all(goes_by_log);
+    is_due.then(|| pass_on(view, debt, to, Settlement::ToDeputy(to))).flatten()
+}
+
+fn is_hook_finished(view: View, debt: &Debt) -> bool {
+    let knows = |host| hook_report(view, host) == Some(HookReport::Finished);
+    // A rank of a joint update says so only after all its mates have left the hook.
+    let speaks_for_all = |host| knows(host) && view.needs_group(host) == NeedsGroup::ToUpdate;
+    debt.owners().any(|it| is_every(view, it, knows))
+        || view
+            .run_state
+            .deputies()
+            .any(|it| view.is_every_rank(it, knows) || view.members(it).any(speaks_for_all))
+}
+
+/// A pause evicts nobody, so the log may not show that the owner has died or hangs.
+fn has_failed_in_pause(view: View, debt: &Debt) -> bool {
+    let may_finish = |host| {
+        matches!(view.presence(host), Presence::Alive | Presence::Awaited)
+            && view.run_state.assignments().host(host).blamed != Some(Cause::Hung)
+    };
+    view.is_paused() && !is_every(view, &debt.processes, may_finish)
+}
+
+fn hook_report(view: View, host: HostId) -> Option<HookReport> {
+    let (step, report) = view.session(host).report.follow_up?.hook?;
+    (step == view.run_state.position()).then_some(report)
+}
+
+/// Whether the group cannot compute its gradient until the owner has got further.
+pub(super) fn is_held_up(view: View, group: GroupId) -> bool {
+    holds_pass_back(view, group) || waits_in_hook(view, group)
 }
 
 pub(super) fn awaits_owner(view: View, host: HostId) -> bool {
+    has_deferred_pass(view, host) || is_waiting_deputy(view, host)
+}
+
+fn holds_pass_back(view: View, group: GroupId) -> bool {
+    view.is_every_rank(group, |host| has_deferred_pass(view, host))
+}
+
+fn has_deferred_pass(view: View, host: HostId) -> bool {
     let follow_up = view.session(host).report.follow_up;
     follow_up.is_some_and(|it| it.awaits == Some(view.run_state.position()))
+}
+
+/// One rank is enough, since the others wait for it in their next collective.
+fn waits_in_hook(view: View, group: GroupId) -> bool {
+    view.speakers(group).any(|host| is_waiting_deputy(view, host))
+}
+
+fn is_waiting_deputy(view: View, host: HostId) -> bool {
+    matches!(hook_report(view, host), Some(HookReport::Open { is_waiting: true, .. }))
+        && view.is_alive(host)
 }
 
 /// Whether the host's group has been given a step whose owner was lost, and has not finished it.
@@ -109,17 +196,35 @@ fn is_evaluating(view: View, host: HostId) -> bool {
 fn after_loss(view: View, debt: &Debt) -> Option<Settlement> {
     let run_state = view.run_state;
     let to = run_state.next_owner()?;
-    // All ranks must take their tasks in one order, so none may be about to begin a pass.
-    let is_at_rest =
-        is_waiting(view, to) || view.has_gradients(to) && !run_state.is_only_for_checks();
-    let follow_up = view.members(to).find_map(|it| view.session(it).report.follow_up);
-    let follow_up = follow_up.filter(|_| is_at_rest)?;
+    // Only a deputy can do the hook's work, and one that is still in its update may be about to ask.
+    let may_ask = |group| {
+        run_state.participants().contains(group)
+            && view.members(group).any(|it| {
+                matches!(hook_report(view, it), Some(HookReport::Open { .. }))
+                    && !view.is_current(it)
+            })
+    };
+    let awaits_deputy = debt.hook == Hook::Open && run_state.deputies().any(may_ask);
+    let is_due = is_at_rest(view, to) && !awaits_deputy;
+    is_due.then(|| pass_on(view, debt, to, Settlement::HandedOver(to))).flatten()
+}
+
+/// All ranks must take their tasks in one order, so none may be about to begin a pass when the group
+/// is given a step again.
+fn is_at_rest(view: View, group: GroupId) -> bool {
+    holds_pass_back(view, group)
+        || view.has_gradients(group) && !view.run_state.is_only_for_checks()
+}
+
+/// Returns `handover`, unless the work is better left alone.
+fn pass_on(view: View, debt: &Debt, to: GroupId, handover: Settlement) -> Option<Settlement> {
+    let follow_up = view.members(to).find_map(|it| view.session(it).report.follow_up)?;
     Some(if is_left_to_owner(view, debt, follow_up) {
         Settlement::LeftToOwner
     } else if debt.handovers == HANDOVERS_MAX {
         Settlement::GivenUp
     } else {
-        Settlement::HandedOver(to)
+        handover
     })
 }
 
@@ -144,11 +249,12 @@ fn is_left_to_owner(view: View, debt: &Debt, next: FollowUp) -> bool {
             && !next.takes_from_late_owner
             && is_every(view, &debt.processes, is_at_work);
     }
-    // A spare takes the late owner's slot, and the run can then do without the next one too.
+    // If the work is silent in the last group too, every copy of the state is inside the script. A
+    // spare takes the late owner's slot, and so keeps another.
     let has_spare =
         || assignments.hosts().any(|(host, it)| it.role == Role::Spare && view.is_alive(host));
-    let needs_next_owner = view.run_state.participants().len() <= view.quorum() && !has_spare();
-    debt.handovers > 0 || !next.takes_from_late_owner && needs_next_owner
+    let is_for_last_group = view.run_state.participants().len() == 1 && !has_spare();
+    debt.handovers > 0 || !next.takes_from_late_owner && is_for_last_group
 }
 
 fn has_finished(view: View, owner: &[Incarnation], step: Step) -> bool {

@@ -1,7 +1,7 @@
 //! What is [owed](spareline_protocol::Owed) for the latest step. `owed` has the rules.
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{GroupId, Incarnation, RestoreId, Step};
+use spareline_protocol::{GroupId, Hook, Incarnation, RestoreId, Step};
 
 /// The debt for the last committed step. Each commit replaces it, so it needs no entry of its own
 /// unless its owner is lost or somebody waits for it.
@@ -20,6 +20,12 @@ pub struct Debt {
     pub is_lost: bool,
     /// See [`spareline_protocol::Owed::handovers`].
     pub handovers: u32,
+    /// See [`spareline_protocol::Owed::is_with_deputy`].
+    #[serde(default)]
+    pub is_with_deputy: bool,
+    /// What has become of the script's hook.
+    #[serde(default)]
+    pub hook: Hook,
     /// The run's restore and the group's version when it became the owner.
     pub(super) since: (RestoreId, u64),
 }
@@ -56,4 +62,10 @@ pub enum Settlement {
     GivenUp,
     /// This participant is the next owner.
     HandedOver(GroupId),
+    /// This deputy, which waits in the script's hook, is the next owner.
+    ToDeputy(GroupId),
+    /// That deputy is ready for its next step, but has not done the work that follows the hook.
+    RestToDeputy,
+    /// The rest of the work stays owed, but no deputy waits any longer.
+    Hook(Hook),
 }

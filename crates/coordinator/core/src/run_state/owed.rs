@@ -1,6 +1,6 @@
 //! Who [owes](spareline_protocol::Owed) what follows the latest step, and whether that group is lost.
 
-use spareline_protocol::{GroupId, GroupSet, Owed, Step};
+use spareline_protocol::{GroupId, GroupSet, Hook, Owed, Step};
 
 use super::{Change, Debt, Membership, RunState, Settlement, Unfinished};
 
@@ -23,6 +23,13 @@ impl RunState {
     /// The group that would take over a lost debt.
     pub(crate) fn next_owner(&self) -> Option<GroupId> {
         self.contributors().iter().min_by_key(|&it| self.assignments.precedence(it))
+    }
+
+    /// The groups that wait in the hook of the debt's step. A step that was loaded has none.
+    pub(crate) fn deputies(&self) -> impl Iterator<Item = GroupId> + '_ {
+        let record =
+            self.recent.back().filter(|it| (it.restore, it.step) == (self.restore, self.position));
+        record.into_iter().flat_map(|it| it.deputies()).filter(|it| it.0 < self.spec.groups)
     }
 
     /// The debts that the run has gone on without, oldest first.
@@ -55,9 +62,11 @@ impl RunState {
 
     /// The latest debt, as hosts are told it.
     pub(super) fn owed(&self) -> Option<Owed> {
-        self.debt().map(|&Debt { owner, is_lost, handovers, .. }| Owed {
+        self.debt().map(|&Debt { owner, is_lost, handovers, is_with_deputy, hook, .. }| Owed {
             owner: (!is_lost).then_some(owner),
             handovers,
+            is_with_deputy,
+            hook,
         })
     }
 
@@ -78,6 +87,8 @@ impl RunState {
             earlier: Vec::new(),
             is_lost: false,
             handovers: 0,
+            is_with_deputy: false,
+            hook: Hook::Open,
             since: (self.restore, self.assignments.group_version(owner)),
         }
     }
@@ -115,8 +126,9 @@ impl RunState {
         if self.debt().is_none_or(|it| it.step != step) {
             self.settle_unfinished(step, how);
         } else if self.settle_latest(how, out) {
-            // A new owner may have voted already.
-            self.set_participants(self.participants.clone(), self.debt.is_some(), out);
+            // An owner that is given the step again may have voted already.
+            let is_given = matches!(how, Settlement::HandedOver(_) | Settlement::RestToDeputy);
+            self.set_participants(self.participants.clone(), is_given, out);
         }
     }
 
@@ -129,15 +141,36 @@ impl RunState {
 
     /// Returns whether that was possible.
     fn settle_latest(&mut self, how: Settlement, out: &mut Vec<Change>) -> bool {
-        let Some(debt @ &Debt { step, .. }) = self.debt() else { return false };
+        let Some(debt @ &Debt { step, hook, .. }) = self.debt() else { return false };
         let owners = debt.owners().cloned().collect();
         match how {
-            Settlement::HandedOver(to) => {
-                if !debt.is_lost || !self.participants.contains(to) {
+            Settlement::HandedOver(to) | Settlement::ToDeputy(to) => {
+                let is_with_deputy = matches!(how, Settlement::ToDeputy(_));
+                // A pause can end only once the deputies have left their update.
+                let is_for_pause = is_with_deputy && self.participants.is_empty();
+                if !(is_for_pause || debt.is_lost && self.participants.contains(to)) {
                     return false;
                 }
-                let handovers = debt.handovers + 1;
-                self.debt = Some(Debt { handovers, earlier: owners, ..self.new_debt(step, to) });
+                let (handovers, earlier) = (debt.handovers + 1, owners);
+                let new = self.new_debt(step, to);
+                self.debt = Some(Debt { handovers, earlier, is_with_deputy, hook, ..new });
+            }
+            Settlement::RestToDeputy => {
+                self.debt.iter_mut().for_each(|it| it.is_with_deputy = false)
+            }
+            Settlement::Hook(hook) => {
+                if hook == Hook::Lost {
+                    let owners = debt.earlier.clone();
+                    self.unfinished.push(Unfinished {
+                        step,
+                        owners,
+                        is_lost: true,
+                        is_judged: false,
+                    });
+                } else if hook == Hook::Finished {
+                    self.settle_unfinished(step, Settlement::Finished);
+                }
+                self.debt.iter_mut().for_each(|it| it.hook = hook)
             }
             Settlement::Finished => self.debt = None,
             Settlement::LeftToOwner | Settlement::GivenUp => {

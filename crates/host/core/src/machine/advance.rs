@@ -18,6 +18,9 @@ impl Host {
     pub(super) fn advance(&mut self, now: Now) {
         self.slice.record_move(&self.view, self.step.vote().is_some(), &mut self.out);
         self.review_step(now);
+        let (is_running, waited) = (self.lifecycle.is_running(), self.activity.wait_for_turn());
+        self.reporter.has_urgent_news |=
+            self.hooks.review(&self.view, is_running, waited, &mut self.out);
         let awaits_transfer = self.puts_off_resync();
         if !self.must_meet_before_resync(now)
             && let Err(reason) = self.slice.fetch(now, &self.view, awaits_transfer, &mut self.out)

@@ -105,9 +105,15 @@ impl Host {
                 self.follow_ups.on_evaluating(request.id);
                 self.control.send(Request::Evaluation(request), out)
             }
-            Event::HasScript { takes_from_late_owner } => {
-                self.follow_ups.on_script(takes_from_late_owner)
+            Event::HasScript { takes_from_late_owner, has_hook } => {
+                self.follow_ups.on_script(takes_from_late_owner);
+                self.hooks.on_script(has_hook);
             }
+            Event::LostHook(step) => {
+                self.hooks.on_lost(step);
+                self.reporter.has_urgent_news = true;
+            }
+            Event::LeftHook(step) => self.hooks.on_left(&self.view, step, out),
             Event::FollowedUp { step, is_urgent } => {
                 self.follow_ups.on_finished(step);
                 self.reporter.has_urgent_news |= is_urgent;
@@ -274,6 +280,7 @@ impl Host {
             if commit.step == committed.next() && commit.restore == former.restore {
                 committed = commit.step;
                 let staged = self.step.take_committed(&commit);
+                self.hooks.on_commit(&self.view, &commit, staged.as_ref().map(|it| it.0));
                 let transferred = self.transfers.take_committed(&self.view, &commit);
                 if let Err(reason) =
                     self.slice.on_commit(now, &self.view, commit, first_rank, staged, transferred)
@@ -402,6 +409,7 @@ impl Host {
             PeerMessage::Lagging(reach) => self.backpressure.on_signal(now, from, reach),
             PeerMessage::Ping => out.push(Effect::message(peer, PeerMessage::Pong)),
             PeerMessage::Pong => {}
+            PeerMessage::HookFinished(step) => self.hooks.on_finished(step),
             PeerMessage::Fetching(reach) => {
                 if view.group_peers().contains(&peer) {
                     self.late_ranks.on_signal(now, from, reach);

@@ -201,7 +201,7 @@ impl CurrentStep {
         let times = &mut gradients.times;
         times.add(StepPhase::Script, progress.user_code);
         times.add(StepPhase::Load, progress.load_batch);
-        times.add(StepPhase::HeldUp, progress.held_up);
+        times.add(StepPhase::HeldUp, progress.held_up + progress.wait_for_turn);
         let own = took.saturating_sub(progress.script_time());
         match job {
             Job::Compute(pass, ..) if pass == gradients.passes.id => {

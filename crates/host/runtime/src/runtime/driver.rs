@@ -161,6 +161,7 @@ impl Driver {
             }
             Effect::FinishNoted(step) => self.task_queue.note_finish(step),
             Effect::Evaluation(id, answer) => self.task_queue.note_evaluation(id, answer),
+            Effect::Turn(step, turn) => self.task_queue.set_turn(step, turn),
             Effect::SumSettled(ticket) => self.task_queue.note_settled_sum(ticket),
             Effect::Voted(_) => {}
             Effect::Abandon => self.peers.abandon(),

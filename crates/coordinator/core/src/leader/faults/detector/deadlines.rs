@@ -112,7 +112,7 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
         let waiting = owed::awaits_owner(view, host).then(|| view.timing().slowest.get());
         pass.filter(|_| view.has_gradient(host)).or(waiting)
     };
-    let finished = working.iter().filter(|&it| view.has_finished(it) || owed::is_waiting(view, it));
+    let finished = working.iter().filter(|&it| view.has_finished(it) || owed::is_held_up(view, it));
     let times: Vec<_> =
         finished.filter_map(|it| view.speakers(it).filter_map(time).max()).collect();
     let hosts = || working.iter().flat_map(|group| view.speakers(group));
