@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_coordinator_core::{
-    checkpointing::Tier,
-    run_state::{Change, Settlement},
-};
+use spareline_coordinator_core::run_state::{Change, Settlement, Tier};
 use spareline_protocol::{Hook, NeedsGroup, Step};
 use spareline_sim::{Disk, Fault, Script, Shape, World};
 
@@ -171,7 +168,8 @@ fn a_replay_has_deputies_too() {
 
 #[test]
 fn a_preemption_releases_the_deputies_and_saves() {
-    for shape in shapes(2) {
+    for mut shape in shapes(2) {
+        shape.spec.store = Some("store".into());
         let mut world = exporting(shape, Duration::from_secs(200));
         world.host_nodes().for_each(|node| world.inflict(Fault::Terminate(node), FOR_GOOD));
         let is_saved =
