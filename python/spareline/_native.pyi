@@ -233,6 +233,7 @@ class Task:
         earlier_settings: list[tuple[int, list[tuple[str, str]]]]
         load_batch_s: float
         user_code_s: float
+        notice_s: float
         is_ordered: bool
         has_distinct_seeds: bool
         first_batch_size: str | None

@@ -1,5 +1,7 @@
 """A signal saves the last step whatever the script does with it, and publishes no model."""
 
+import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -19,9 +21,10 @@ from test_preemption import stored_step, terminate
 SCRIPT = Path(__file__).with_name("signals_script.py")
 
 
-def start(machines: Machines, kind: str, wrapper: str = "") -> list[int]:  # noqa: F811
+def start(machines: Machines, kind: str, wrapper: str = "", *settings: str) -> list[int]:  # noqa: F811
     """Returns the processes of a machine whose two groups train."""
-    machines.begin("groups=2", "checkpoint_every_steps=0", f"store={machines.dir / 'store'}")
+    store = f"store={machines.dir / 'store'}"
+    machines.begin("groups=2", "checkpoint_every_steps=0", store, *settings)
     shell = ("--no-python", "bash", "-c", wrapper, "train.sh", sys.executable) if wrapper else ()
     launcher = machines.add("a", 2, *shell, SCRIPT, machines.out, kind)
     machines.train(groups=2)
@@ -54,6 +57,14 @@ def test_no_handler_and_no_child_keeps_sigterm_from_saving(machines: Machines, k
     terminate(start(machines, kind), gap_s=0)
     assert_saved(machines)
     assert (machines.out / "handled").exists() == (kind == "note")
+
+
+def test_a_script_that_has_left_its_loop_exits_once_the_hold_is_over(machines: Machines):  # noqa: F811
+    """The other worker dies without a signal, so the run is only held, and not stopped."""
+    pids = start(machines, "break", "", "timeouts.notice_s=8")
+    os.kill(max(machines.processes("a")), signal.SIGKILL)
+    terminate(pids, gap_s=0)
+    assert_saved(machines)
 
 
 def test_the_script_outlives_the_reader_of_its_output(machines: Machines):  # noqa: F811
@@ -152,15 +163,16 @@ def test_a_flag_that_is_set_just_before_on_step_does_not_cut_it_short(monkeypatc
     state = State(model, [torch.optim.SGD(model.parameters(), 0.1)], {"counts": counts})
     monkeypatch.setattr(signals, "flags", Flags())
     monkeypatch.setattr(step_hook, "has_caught_sigterm", lambda: True)
-    noting = Flags.noting
+    versions = step_hook.StepHook._versions
 
     def handler() -> None:
         stop.append(True)
 
-    def noting_after_a_signal(flags: Flags, *arguments):
-        with noting(signals.flags, handler):
-            handler()
-        return noting(flags, *arguments)
+    def versions_after_a_signal(hook: step_hook.StepHook):
+        if not stop:
+            with signals.flags.noting(handler):
+                handler()
+        return versions(hook)
 
     def on_step() -> None:
         if stop:
@@ -169,6 +181,6 @@ def test_a_flag_that_is_set_just_before_on_step_does_not_cut_it_short(monkeypatc
 
     hook = step_hook.StepHook(state)
     hook.call(on_step)
-    monkeypatch.setattr(Flags, "noting", noting_after_a_signal)
+    monkeypatch.setattr(step_hook.StepHook, "_versions", versions_after_a_signal)
     hook.call(on_step)
     assert counts == {"steps": 2} and isinstance(hook.put_off, SystemExit)

@@ -602,15 +602,22 @@ class Loop:
             raise
 
     def _stay_for_last_save(self) -> None:
-        """The body may raise or exit because of a SIGTERM, on all hosts at once."""
+        """The body may raise or exit because of a SIGTERM, on all hosts at once.
+
+        A run that outlives its notice trains on, and would then wait for this host's pass for good.
+        """
         if not (has_caught_sigterm() and self._stage is Stage.COMPUTE) or self._is_in_step:
             return
         # The script is ending already, for a reason of its own.
         with suppress(BaseException):
+            assert self.trainer.slot is not None
+            killed_at = time.monotonic() + self.trainer.slot.notice_s
             is_asked_for_pass = self.position.open_pass is not None
             while is_asked_for_pass or isinstance(self._serve(), Task.Compute | Task.Repeat):
                 with self.link.snapshots.script_waiting(nullcontext):
                     while not self.link.host.cancelled():
+                        if time.monotonic() > killed_at:
+                            return
                         time.sleep(_CANCEL_POLL_S)
                 self._waiting, is_asked_for_pass = None, False
                 self.link.host.answer(Done.Failed())

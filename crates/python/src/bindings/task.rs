@@ -18,7 +18,7 @@ fn piece(protocol::Piece { part, from, to, of }: protocol::Piece) -> Piece {
 #[pyclass(frozen, module = "spareline._native")]
 pub enum Task {
     /// `groups` is the number that the run began with, which decides the layout of the data.
-    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0, first_batch_size = None, is_balanced = false, optional_settings = None, start_step = None))]
+    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0, first_batch_size = None, is_balanced = false, optional_settings = None, start_step = None, notice_s = 30.0))]
     Prepare {
         rank: u32,
         ranks: u32,
@@ -38,6 +38,7 @@ pub enum Task {
         optional_settings: Option<Vec<String>>,
         /// `None` as long as the script may choose it.
         start_step: Option<u64>,
+        notice_s: f64,
     },
     Seed {},
     Install {
@@ -321,6 +322,7 @@ impl Task {
                 groups: spec.initial_groups(),
                 seed: spec.seed,
                 load_batch_s: spec.timeouts.load_batch.as_secs_f64(),
+                notice_s: spec.timeouts.notice.as_secs_f64(),
                 user_code_s: spec.timeouts.user_code.as_secs_f64(),
                 is_ordered: spec.reduction != protocol::Reduction::Backend,
                 is_balanced: spec.global_batch == protocol::GlobalBatch::Balanced,
