@@ -8,7 +8,7 @@ Id: a part of 9c8-K7. The project had listed it as a known issue.
 
 **Fix.** A host notes which numbers, flags and times `on_step` has changed in the variables that its code names. The repeat finds them as the first call did, so a count there no longer advances twice either.
 
-**Test.** `test_an_export_whose_moment_a_clock_decides_is_repeated`.
+**Test.** `test_a_deputy_makes_an_export_whose_moment_a_clock_decides`.
 
 **Cost.** In each step with an `on_step`, shallow copies of the tables that it names.
 

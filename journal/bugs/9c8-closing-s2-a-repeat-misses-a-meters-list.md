@@ -8,8 +8,8 @@ Id: 9c8-closing-s2. The independent test of the clients and connectors found it.
 
 **Fix.** It searches again until it meets no new name, and follows every list in a dict that is no namespace.
 
-**Test.** `test_a_list_in_a_meter_or_a_dict_goes_back_for_a_repeat`.
+**Test.** `test_a_deputy_has_a_list_in_a_meter_or_a_dict`.
 
 **Cost, and what stays.** The search runs a few times in each step. A list in a nested dict, or in a library's object, does not go back.
 
-**What its independent test found.** The 300 lists of a data set filled the 256 places of the search, so a timer did not go back and an export was lost. Such lists now come last, the shortest first, up to 100,000 items (`test_the_lists_of_a_data_set_do_not_keep_a_timer_from_going_back`).
+**What its independent test found.** The 300 lists of a data set filled the 256 places of the search, so a timer did not go back and an export was lost. Such lists now come last, the shortest first, up to 100,000 items (`test_a_deputy_has_a_timer_beside_the_lists_of_a_data_set`).

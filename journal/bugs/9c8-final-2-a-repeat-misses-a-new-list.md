@@ -8,6 +8,6 @@ Id: 9c8-final-2. The independent test of [the fix for lists](9c8-repeats-2-a-rep
 
 **Fix.** Such a variable goes back too, if both lists, tuples or sets have only plain values.
 
-**Test.** `test_a_list_that_is_assigned_anew_goes_back_for_a_repeat`.
+**Test.** `test_a_deputy_has_a_list_that_is_assigned_anew`.
 
 **Left.** A variable that gets another dict, array, or list of tensors does not go back.

@@ -8,6 +8,6 @@ Id: 9c8-step-13. The independent test of the PyTorch client showed it.
 
 **Fix.** It is float32 on the CPU, and the script gets a copy.
 
-**Test.** `test_a_repeat_has_the_statistics_of_the_first_call` in `test_repeated_work.py`.
+**Test.** `test_a_deputy_has_the_statistics_of_its_step` in `test_repeated_work.py`.
 
 **Cost.** One copy of the statistics in each step.

@@ -9,20 +9,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, Step, StepRecord};
+use crate::{GroupId, Step};
 
 /// How many groups wait in a step's hook for its main group.
 pub const DEPUTIES: u32 = 2;
-
-impl StepRecord {
-    /// The deputies for this step: the lowest other participants. If there are too few, absent groups
-    /// stand in, because one that has kept up may be the next to train.
-    pub fn deputies(&self) -> impl Iterator<Item = GroupId> + '_ {
-        let absent = (0..=DEPUTIES).map(GroupId).filter(|&it| !self.participants.contains(it));
-        let is_other = |&it: &GroupId| self.main_group.is_some_and(|main| main != it);
-        self.participants.iter().chain(absent).filter(is_other).take(DEPUTIES as usize)
-    }
-}
 
 /// The debt for the step before a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

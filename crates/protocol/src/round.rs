@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, FailedDisks, Generation, GroupId, GroupSet, Owed, RestoreId, Step, SumHandling,
-    Transfer, Zones,
+    DEPUTIES, Digest, FailedDisks, Generation, GroupId, GroupSet, Owed, RestoreId, Step,
+    SumHandling, Transfer, Zones,
 };
 
 /// One attempt at one step.
@@ -210,6 +210,16 @@ pub struct StepRecord {
     /// How much data it has trained on.
     #[serde(default)]
     pub size: StepSize,
+}
+
+impl StepRecord {
+    /// The [deputies](crate::Owed) for this step: the lowest other participants. If there are too few,
+    /// absent groups stand in, because one that has kept up may be the next to train.
+    pub fn deputies(&self) -> impl Iterator<Item = GroupId> + '_ {
+        let absent = (0..=DEPUTIES).map(GroupId).filter(|&it| !self.participants.contains(it));
+        let is_other = |&it: &GroupId| self.main_group.is_some_and(|main| main != it);
+        self.participants.iter().chain(absent).filter(is_other).take(DEPUTIES as usize)
+    }
 }
 
 /// How much data a step has trained on.

@@ -13,7 +13,7 @@
 //! ```
 
 use spareline_protocol::{
-    GroupId, Hook, HookReport, PeerMessage, RestoreId, Slot, Step, StepRecord,
+    GroupId, Hook, HookReport, PeerMessage, Rank, RestoreId, Slot, Step, StepRecord,
 };
 
 use super::{
@@ -27,8 +27,8 @@ pub struct Hooks {
     has_hook: bool,
     /// The host's part in the latest commit, if it has one.
     part: Option<Part>,
-    /// The latest step whose hook an owner has finished in this lane.
-    finished: Option<Step>,
+    /// The latest step whose hook an owner has finished, and in which lane.
+    finished: Option<(Step, Rank)>,
     /// The latest commit, if the script has said that the work in its hook is lost.
     lost: Option<Step>,
     /// Whether the script waits for its turn, and has done so for longer than a heartbeat.
@@ -86,9 +86,9 @@ impl Hooks {
     }
 
     /// The main group's message may come before the news of the commit.
-    pub fn on_finished(&mut self, step: Step) {
+    pub fn on_finished(&mut self, view: &ClusterView, step: Step) {
         if !self.part.as_ref().is_some_and(|it| it.at.1 == step && it.goes_by_log) {
-            self.finished = self.finished.max(Some(step));
+            self.finished = self.finished.max(in_lane(view, step));
         }
     }
 
@@ -120,13 +120,12 @@ impl Hooks {
         }
         let part = self.part.as_ref();
         if part.is_some_and(|it| it.has_turn && it.has_left) {
-            self.finished = Some(step);
+            self.finished = in_lane(view, step);
         }
+        let is_finished = self.finished.is_some() && self.finished == in_lane(view, step);
         let turn = match (part, owed.map(|it| it.hook)) {
             (Some(Part { has_turn: true, has_left: false, .. }), _) => Turn::Take,
-            (_, hook) if self.finished == Some(step) || hook == Some(Hook::Finished) => {
-                Turn::Finished
-            }
+            (_, hook) if is_finished || hook == Some(Hook::Finished) => Turn::Finished,
             (Some(_), Some(Hook::Open)) if is_running => Turn::Wait,
             _ => Turn::Pass,
         };
@@ -143,9 +142,9 @@ impl Hooks {
         if let Some(step) = self.lost {
             return Some((step, HookReport::Lost));
         }
-        let Part { at: (_, step), has_turn, goes_by_log, .. } = *self.part.as_ref()?;
+        let Part { at: (_, step), place, has_turn, goes_by_log, .. } = *self.part.as_ref()?;
         let is_waiting = self.is_waiting;
-        if self.finished == Some(step) {
+        if place.is_some_and(|it| self.finished == Some((step, it.0.rank))) {
             (has_turn || goes_by_log).then_some((step, HookReport::Finished))
         } else {
             let is_news = is_waiting || goes_by_log && !has_turn;
@@ -158,4 +157,8 @@ impl Hooks {
         self.report()
             .filter(|_| self.is_waiting || self.part.as_ref().is_some_and(|it| it.goes_by_log))
     }
+}
+
+fn in_lane(view: &ClusterView, step: Step) -> Option<(Step, Rank)> {
+    view.slot().map(|it| (step, it.rank))
 }

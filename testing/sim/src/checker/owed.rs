@@ -36,7 +36,8 @@ impl World {
     }
 
     pub(crate) fn check_turn(&mut self, node: Node, step: Step, turn: Turn) {
-        let is_first_rank = self.hosts[node.0].trainer.slot.is_some_and(|it| it.rank.0 == 0);
+        let group = self.hosts[node.0].machine.as_ref().and_then(|it| it.group());
+        let is_first_rank = group.is_some_and(|it| it.slot.rank.0 == 0);
         let is_wrong = turn == Turn::Finished && is_first_rank && !self.hooks(step).1;
         if is_wrong && !self.checker.log.was_over_budget() {
             let name = self.name(node);

@@ -409,7 +409,7 @@ impl Host {
             PeerMessage::Lagging(reach) => self.backpressure.on_signal(now, from, reach),
             PeerMessage::Ping => out.push(Effect::message(peer, PeerMessage::Pong)),
             PeerMessage::Pong => {}
-            PeerMessage::HookFinished(step) => self.hooks.on_finished(step),
+            PeerMessage::HookFinished(step) => self.hooks.on_finished(view, step),
             PeerMessage::Fetching(reach) => {
                 if view.group_peers().contains(&peer) {
                     self.late_ranks.on_signal(now, from, reach);

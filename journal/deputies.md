@@ -1,0 +1,36 @@
+# Deputies wait in `on_step`
+
+**Problem.** When the main group died in `on_step`, the next one called that hook a second time. The hook changes the state, so the first call had to be undone, and only guesses could do that.
+They covered numbers, some lists and some tensors. A script that exported an average, gradient norms, a sum and a nested list got four wrong values, and its job exited 0. One whose milestones came from an iterator lost its export.
+Calling user code again and undoing it had caused more bugs than any other mechanism.
+
+**Decision.** No process calls the hook twice. Two other groups stop inside their own call, at its first `run.is_main`, until the answer is certain. All five exports above are now right.
+
+## Who ends the wait
+
+| Option | Outcome |
+|---|---|
+| An entry in the log for each step | Not built. It would add a round of consensus, with its fsync, to every step of a hook that only logs. |
+| The leader passes the news on | Not built. A group of 512 would send it 512 messages in each step, and get 1,024 sent. |
+| **Each rank of the main group tells its lane's two deputies** | Chosen. The log answers only if that message is lost, the main group is lost, or the run is paused. |
+
+The limit for a hook that only logs was 2 ms a step. `benchmarks/logging_hook.py` takes turns between such a hook and an idle one within one run.
+With three groups on four cores of a crowded machine, and a development build, the median step grew by 0.75 ms and the mean by 0.92 ms.
+
+## What the first sketch lacked
+
+- **A run that needs every group pauses when the main one dies.** It resumes only after a spare has copied the state, and a deputy cannot give that from inside its update. So the log hands a hook over in a pause too.
+- **The ranks of a deputy need not all ask.** Usually only rank 0 waits, while its mates stand in the next pass's first collective. So the handover aborts no round, and the code after `run.step` follows with a second entry, once the group is at rest. An unsharded deputy just keeps the step, which saves it a pass.
+- **With `collective_update`, ranks must get the same answer.** The main group may die when only some of its messages have left. A rank therefore stops listening to them once it knows of the loss, and says so. The leader hands over only when all ranks have, and one that has heard the message settles it for all.
+- **The wait must not look like an evaluation.** The leader extends a step's time for as long as an evaluation gets on, so waiting deputies would have hidden a hung main group. They report an update that has just begun, and count as groups that have finished.
+- **A run of one participant has no deputy among them.** An absent group that has kept up may be the next to train, so it is a deputy too.
+
+## What cannot be made up for
+
+A process that has loaded a step never called its hook. A checkpoint is normally complete only after the hook, so a restore replays the step and calls it for the first time.
+A pre-emption is the exception: it releases the deputies and saves. If the kill then cuts the export short, the next job logs the step and fails at its end. We preferred that to losing every step since the last checkpoint.
+
+## A late owner
+
+Work after a step used to stay with a silent owner whenever `min_groups` needed the next group. With three groups and a quorum of two, a hang and a later death so lost an export.
+It now stays only if the next group is the last that trains. If that one were silent in the same work, every copy of the state would be inside the script.
