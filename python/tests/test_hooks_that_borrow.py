@@ -115,6 +115,7 @@ def test_a_repeat_that_lacks_what_the_first_call_used_up_ends_no_process(stub, m
     with stopping_after(monkeypatch, stub, 3):
         climb(model, run := run_of(model, state={"it": state}, on_step=on_step))
     stub.is_owed, saved, reports, model, state = True, [], [], climber(), {"recent": []}
+    stub.hooked.clear()  # The main group was lost in that call.
     monkeypatch.setattr(launcher, "report", reports.append)
     climb(model, run := run_of(model, state={"it": state}, on_step=on_step))
     assert saved == [4.5]
