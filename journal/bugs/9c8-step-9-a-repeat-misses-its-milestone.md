@@ -8,7 +8,7 @@ Id: 9c8-step-9. The independent test of the PyTorch client showed it.
 
 **Fix.** Every host notes the state's numbers before `on_step`, and at its first question for the main group. They travel with the step's figures, so a host that has loaded the step has them. A repeat that still does not get to that question fails the job at its end.
 
-**Test.** `test_an_export_whose_moment_the_state_decides_is_repeated` and `test_work_that_a_repeat_does_not_reach_is_reported` in `test_repeated_work.py`.
+**Test.** `test_a_deputy_makes_an_export_whose_moment_the_state_decides` and `test_a_deputy_reaches_work_that_a_set_decides` in `test_repeated_work.py`.
 
 **Cost.** With an `on_step`, up to three more readings of `state` in each step, and copies of its one-element tensors. Not timed. An exception in the repeat now ends the process, and is no longer only logged.
 
