@@ -1,6 +1,6 @@
 """A script whose host is slow, or hangs, while there is a file `slow-NAME` or `hang-NAME`.
 
-A file `slow-loader-NAME` slows its data loader.
+A file `slow-loader-NAME` slows its data loader, and `hang-loader-NAME` hangs that.
 """
 
 import ctypes
@@ -24,6 +24,8 @@ def stuck_in_my_kernel(keeps_the_gil: bool) -> None:
 
 def collate(samples: list[torch.Tensor]) -> torch.Tensor:
     time.sleep(0.1 if (OUT / f"slow-loader-{NAME}").exists() else 0)
+    if (OUT / f"hang-loader-{NAME}").exists():
+        stuck_in_my_kernel(False)
     return torch.stack(samples)
 
 

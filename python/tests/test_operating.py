@@ -41,6 +41,27 @@ def test_the_profile_and_the_list_of_hosts_name_a_slow_loader(cluster: Cluster):
     assert "the data loader" in cluster.command("profile")
 
 
+def test_a_host_whose_loader_is_slow_or_hangs_makes_way_for_a_spare(cluster: Cluster):
+    def remedies() -> list[tuple[str, str, str]]:
+        rows = map(json.loads, cluster.command("hosts", "--json").splitlines())
+        return [(it["worst_host"], it["late_in"], it["remedy"]) for it in rows]
+
+    options = "--groups 2 --min-groups 1 --spares 2 --coordinators 1 --set timeouts.late_max_s=2"
+    cluster.launch(options, SCRIPT, cluster.out)
+    cluster.train(groups=2)
+    slow = cluster.holder(group=1)
+    (cluster.out / f"slow-loader-{slow}").touch()
+    cluster.until("it had been swapped", lambda: (slow, "load", "swapped") in remedies())
+    assert "slow in load: it delayed" in cluster.command("log")
+    cluster.train(groups=2)
+
+    hung = cluster.holder(group=1)
+    (cluster.out / f"hang-loader-{hung}").touch()
+    cluster.until("it had been replaced", lambda: cluster.holder(group=1) != hung)
+    cluster.train(groups=2)
+    assert (cluster.status()["restores"], cluster.status()["skipped"]["total"]) == (0, 0)
+
+
 def test_a_slow_machine_and_a_hang_are_found_and_removed_as_the_runbook_says(cluster: Cluster):
     def row(host: str) -> dict:
         rows = map(json.loads, cluster.command("hosts", "--json").splitlines())
@@ -56,7 +77,9 @@ def test_a_slow_machine_and_a_hang_are_found_and_removed_as_the_runbook_says(clu
         worst = max(rows, key=lambda it: it["lateness"], default={})
         return host if worst.get("lateness") and worst["worst_host"] == host else None
 
-    cluster.launch("--groups 3 --spares 2 --coordinators 1", SCRIPT, cluster.out)
+    # The leader would otherwise swap it first.
+    options = "--groups 3 --spares 2 --coordinators 1 --set timeouts.swap_min_s=3600"
+    cluster.launch(options, SCRIPT, cluster.out)
     cluster.train(groups=3)
     cluster.until("the spares had come", lambda: cluster.status()["host_counts"]["spare"] == 2)
     assert "most machines have Python 3." in cluster.command("hosts")

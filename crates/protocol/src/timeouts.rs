@@ -52,6 +52,8 @@ timeouts! {
     /// A lone group waits this long in one step for a standby that is catching up, or longer if its
     /// exchanges were slow.
     late_max, "late_max_s" = 20_000;
+    /// A slow machine keeps its slot until it has delayed the run by this much, even if a swap costs less.
+    swap_min, "swap_min_s" = 1_000;
     /// The time that a late host gets on top of ten steps if no whole group has finished the step,
     /// or if the run cannot go on without it.
     no_peers, "no_peers_s" = 60_000;
@@ -117,8 +119,8 @@ timeouts! {
 impl Timeouts {
     /// A long gap between heartbeats keeps the timeouts raised for one to two of these windows.
     pub const NOISE_WINDOW: Duration = Duration::from_secs(15);
-    /// A host that is slow in every step is left alone while it is behind by less than this.
-    pub const STRAGGLER_MIN: Duration = Duration::from_millis(20);
+    /// A shorter delay counts against no machine, since hosts hear of a commit about so far apart.
+    pub const STRAGGLER_MIN: Duration = Duration::from_millis(4);
     /// Once failing batches have had their retries, other ones get this long to succeed.
     pub const NEXT_BATCHES_GRACE: Duration = Duration::from_secs(30);
 

@@ -17,7 +17,7 @@ use crate::{
     world::World,
 };
 
-/// One more, if they came in a row, would make their host a straggler.
+/// One more, if they all fell to one group, could make their host a straggler.
 const LONG_BATCHES_MAX: usize = 4;
 
 /// Returns faults that are to begin together. It may inflict others itself, and run the world.

@@ -104,6 +104,8 @@ pub struct Shape {
     pub parameters: u64,
     pub chunks_max: u32,
     pub own_exchange: bool,
+    /// How much longer the first exchange on a new communicator takes.
+    pub connect_time: Duration,
     /// How long the hosts of a new communicator take to find its dead path.
     pub probe_time: Duration,
     /// Whether such trainers would send the state to a returning group too, as they do over NCCL.
@@ -159,6 +161,7 @@ impl Shape {
             frozen_bytes: 0,
             chunks_max: 2,
             own_exchange: false,
+            connect_time: Duration::ZERO,
             probe_time: ms(7000),
             wants_transfer: true,
             transfer_abort_chance: 0.0,
@@ -210,6 +213,7 @@ impl Shape {
             frozen_bytes: 0,
             chunks_max: rng.pick(&[1, 2, 5, 24]),
             own_exchange: rng.chance(0.5) | rng.chance(0.6),
+            connect_time: Duration::ZERO,
             probe_time: ms(7000),
             wants_transfer: rng.chance(0.75),
             transfer_abort_chance: 0.03,

@@ -185,7 +185,7 @@ fn a_long_batch_that_a_stand_in_computes_before_a_check_counts_against_nobody() 
     (shape.spec.min_groups, shape.spec.global_batch) = (1, Constant);
     shape.spec.checks.sample_share = 1.0;
     let mut world = at_step(shape, 0, 10);
-    world.lengthen(GroupId(1), 1, Duration::from_millis(1300));
+    world.lengthen(GroupId(1), 1, Duration::from_millis(2300));
     assert_eq!(world.run_for(Duration::from_secs(30)), Ok(()));
     assert_eq!(world.counts().fences, 1);
     let mut hosts = world.run_state().unwrap().assignments().hosts();

@@ -41,6 +41,7 @@ mod staging;
 mod step_times;
 mod stops;
 mod stored_sums;
+mod swaps;
 mod trailing_sums;
 mod transcripts;
 mod transfers;

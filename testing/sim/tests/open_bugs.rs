@@ -94,7 +94,7 @@ fn a_group_that_is_cut_off_does_not_train_alone_because_the_other_was_late() {
     let (sound, to) = (holder(&world, "g1r0"), vec![holder(&world, "g0r0")]);
     let from = world.host_nodes().filter(|node| !to.contains(node)).collect();
     world.inflict(Fault::Hang { node: sound, is_deaf: false }, secs(20));
-    assert_eq!(world.run_for(Duration::from_millis(1500)), Ok(()));
+    assert_eq!(world.run_for(Duration::from_millis(2050)), Ok(()));
     world.inflict(Fault::Cut { from, to, is_one_way: false, severs: true }, FOR_GOOD);
     assert_eq!(world.run_for(secs(120)), Ok(()));
     assert_eq!(world.run_state().unwrap().participants().len(), 2, "stalls2-d5");

@@ -86,10 +86,19 @@ fn slow_groups_do_not_use_up_the_slack_that_a_fault_needs() {
 #[test]
 fn a_group_on_trial_is_slack_that_a_fault_can_use() {
     for delay_ms in [0, 500, 1500, 2500] {
-        let mut world = unequal(8, 6, 2);
-        watch(&mut world, MINUTE * 5);
-        let has_bare_quorum = |it: &World| it.run_state().unwrap().contributors().len() == 6;
-        assert_eq!(world.run_until(MINUTE * 30, has_bare_quorum), Ok(true));
+        let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(8, 1) };
+        shape.spec.min_groups = 6;
+        let mut world = at_step(shape, 0, 12);
+        world.inflict(Fault::Pause(holder(&world, "g0r0")), FOR_GOOD);
+        watch(&mut world, MINUTE / 4);
+        // Its group is evicted for lateness, and comes back by a trial.
+        world.inflict(Fault::Hang { node: holder(&world, "g1r0"), is_deaf: false }, MINUTE / 20);
+        let has_bare_quorum = |it: &World| {
+            let run_state = it.run_state().unwrap();
+            (run_state.participants().len(), run_state.contributors().len()) == (7, 6)
+        };
+        assert_eq!(world.run_until(MINUTE, has_bare_quorum), Ok(true));
+        world.take_changes();
         watch(&mut world, Duration::from_millis(delay_ms));
         let node = holder(&world, "g7r0");
         kill(&mut world, node);

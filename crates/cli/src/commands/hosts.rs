@@ -16,6 +16,7 @@ const ROWS_MAX: usize = 20;
 ///
 /// LATE is by what part of a step a machine has come after the median group, over about the last 20
 /// steps. IN is the phase that it was slow in, and COST how long commits have waited for it.
+/// REMEDY is what the leader has done, once that cost has exceeded the price of a swap.
 /// EVICTIONS are those of the whole run.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  spareline hosts --config run.toml")]
@@ -54,7 +55,7 @@ impl Row {
         self.rank.is_some() || self.has(&[Hung, Down, Quarantined, Cordoned])
     }
 
-    fn cells(&self) -> [String; 9] {
+    fn cells(&self) -> [String; 10] {
         let Suspect { machine, domain, worst_host, lateness, late_in, cost_s, evictions, .. } =
             &self.figures;
         let hosts = Vec::from_iter(self.hosts.iter().map(|(it, count)| format!("{count} {it}")));
@@ -65,6 +66,7 @@ impl Row {
             format!("{:.0}%", 100.0 * lateness),
             late_in.map(|it| it.name().into()).unwrap_or_default(),
             late_in.map(|_| format!("{cost_s:.1} s")).unwrap_or_default(),
+            self.figures.remedy.map(|it| it.to_string().replace('_', " ")).unwrap_or_default(),
             evictions.to_string(),
             worst_host.clone().unwrap_or_default(),
             self.last_eviction.clone().unwrap_or_default(),
@@ -128,6 +130,7 @@ fn render(status: &Status, rows: &[Row], machines: usize) -> String {
         "LATE",
         "IN",
         "COST",
+        "REMEDY",
         "EVICTIONS",
         "WORST HOST",
         "ITS LAST EVICTION",
@@ -176,7 +179,7 @@ mod tests {
             hosts: from_value(json!(hosts.map(|(name, condition)| host(name, condition)))).unwrap(),
             suspects: from_value(json!([
                 {"machine": "m1", "domain": "rack1", "worst_host": "m1-0", "lateness": 0.15,
-                 "late_in": "load", "cost_s": 42.25,
+                 "late_in": "load", "cost_s": 42.25, "remedy": "no_spare",
                  "evictions": 0, "versions": "driver 575.2"},
                 {"machine": "m2", "domain": "rack1", "worst_host": "m2-0", "lateness": 0, "evictions": 2},
             ])).unwrap(),
@@ -192,9 +195,9 @@ mod tests {
         };
         let rows = Vec::from_iter(rows(&status).into_iter().filter(Row::stands_out));
         insta::assert_snapshot!(render(&status, &rows, 3), @r"
-        MACHINE  DOMAIN  HOSTS            LATE  IN    COST    EVICTIONS  WORST HOST  ITS LAST EVICTION
-        m2       rack1   1 hung, 1 spare  0%                  2          m2-0        its work did not finish
-        m1       rack1   1 training       15%   load  42.2 s  0          m1-0
+        MACHINE  DOMAIN  HOSTS            LATE  IN    COST    REMEDY    EVICTIONS  WORST HOST  ITS LAST EVICTION
+        m2       rack1   1 hung, 1 spare  0%                            2          m2-0        its work did not finish
+        m1       rack1   1 training       15%   load  42.2 s  no spare  0          m1-0
         and 1 more; --all lists them
 
         m1 was cordoned by its health check after step 7: Xid 79

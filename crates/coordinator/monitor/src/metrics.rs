@@ -23,6 +23,9 @@ use crate::{
 /// The media type of what [`render`] returns.
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
+/// Only this many of the worst machines have series of their own.
+const SLOW_MACHINES_MAX: usize = 8;
+
 struct Metrics(Registry);
 
 /// The metrics in Prometheus's text format.
@@ -165,6 +168,21 @@ impl Metrics {
         self.0.register("evictions", "Faults that a host was blamed for", evictions);
         let lateness = status.suspects.iter().map(|it| it.lateness).fold(0.0, f64::max);
         self.gauge("lateness_ratio", "By what part of a step the latest machine trails", lateness);
+        let costs = Family::<[(&str, String); 3], Gauge<f64, AtomicU64>>::default();
+        let slow = status.suspects.iter().filter_map(|it| Some((it, it.late_in?, it.remedy?)));
+        for (it, phase, remedy) in slow.take(SLOW_MACHINES_MAX) {
+            let labels = [
+                ("machine", it.machine.clone()),
+                ("phase", phase.name().into()),
+                ("remedy", remedy.to_string()),
+            ];
+            costs.get_or_create(&labels).set(it.cost_s);
+        }
+        self.0.register(
+            "slow_machine_seconds",
+            "How long commits have waited for a slow machine",
+            costs,
+        );
         let phases = Family::<[(&str, String); 2], Gauge<f64, AtomicU64>>::default();
         for it in &status.phases {
             for (worker, seconds) in [("mean", it.mean_s), ("slowest", it.slowest_s)] {

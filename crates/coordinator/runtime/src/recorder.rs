@@ -3,7 +3,7 @@
 
 use serde_json::json;
 use spareline_coordinator_core::run_state::{
-    CatalogChange, Change, PlacedShard, Review, RunState, Settlement, SkippedBatch,
+    CatalogChange, Cause, Change, PlacedShard, Review, RunState, Settlement, SkippedBatch,
 };
 use spareline_monitor::{
     durations::Durations,
@@ -173,10 +173,28 @@ fn log(run_state: &RunState, change: &Change) {
         Change::Replacement { host, slot } => {
             info!(host = name(host), %slot, "a spare is preparing to take over a slot")
         }
+        Change::Cleared(host) => {
+            info!(
+                host = name(host),
+                "a slow host's successor is no faster, so the host is cleared"
+            );
+        }
         Change::Dismissed(host) => info!(host = name(host), "a drained host left"),
         Change::Fault { fault, slot, fenced } => {
             let (slot, why) = (slot.map(tracing::field::display), fault.reason());
-            warn!(host = name(&fault.host), slot, why, fenced = fenced.is_some(), "a host failed");
+            // The list of names is long, and faults of other kinds can come by the thousand.
+            let machine = (fault.cause == Cause::Slow).then(|| {
+                let assignments = run_state.assignments();
+                assignments.machine_names()[assignments.host(fault.host).machine.index()].1
+            });
+            warn!(
+                host = name(&fault.host),
+                machine,
+                slot,
+                why,
+                fenced = fenced.is_some(),
+                "a host failed"
+            );
         }
         Change::Outage { groups } => {
             warn!(?groups, "too many groups fell silent at once, so no host is blamed");

@@ -153,6 +153,8 @@ pub struct Checker {
     pub long_batches: BTreeMap<u64, Duration>,
     /// When the latest pass over one of those ends.
     pub long_pass_until: Option<Time>,
+    /// The hosts that a test has made slow, and that may be blamed for that.
+    pub slow_machines: BTreeSet<Node>,
     /// The steps whose update a fault spoils on some host. That host may hold the wrong state, but no
     /// further step may be settled on top of it.
     pub bad_updates: BTreeSet<Step>,

@@ -5,6 +5,7 @@ mod bandwidth;
 mod buffer;
 mod coordinator;
 mod data;
+mod delays;
 mod faults;
 mod hook;
 mod host;

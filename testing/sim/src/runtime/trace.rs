@@ -91,6 +91,7 @@ impl World {
                 Change::Replacement { host, slot } => {
                     format!("replacement {} for {slot}", name(host))
                 }
+                Change::Cleared(host) => format!("clear {}", name(host)),
                 Change::Dismissed(host) => format!("dismiss {}", name(host)),
                 // The shorter traces leave out the measurements, which any change would shift.
                 Change::Fault { fault, .. } if world.trace.detail >= Detail::Events => {

@@ -118,7 +118,7 @@ impl World {
             _ => self.rng.up_to(shape.compute_time / 25),
         };
         let extra = self.extra_time(&task);
-        let takes = (takes + extra) * self.slowdown(node);
+        let takes = (takes + extra) * self.slowdown(node) + self.delay_task(node, &task);
         if !extra.is_zero() {
             self.checker.long_pass_until = self.checker.long_pass_until.max(Some(self.now + takes));
         }
@@ -129,7 +129,7 @@ impl World {
             if Some(roster.round.generation) == trainer.aborted_lane);
         if let Task::Receive(_) = task {
             // A transfer that fails leaves a part of the state overwritten.
-            trainer.slice = Slice::garbage(shape, trainer.slice.rank());
+            trainer.slice = Slice::garbage(&self.shape, trainer.slice.rank());
         }
         let done_at = self.now + takes;
         trainer.running = Some(Running {

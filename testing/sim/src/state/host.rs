@@ -71,6 +71,8 @@ pub struct HostNode {
     pub sum_disk_busy_until: Time,
     /// How many times as long as usual the disk takes for its sums, if it is slow.
     pub sum_disk_slowdown: Option<u32>,
+    /// The phase in which this machine is slow, and by how much in each step.
+    pub delay: Option<(spareline_protocol::StepPhase, DelayByStep)>,
     pub sum_tasks_queued: u32,
     /// The sums that it has handed to that thread in whole, and when. Oldest first.
     pub unsynced_sums: Vec<(SumFile, Time)>,
@@ -135,3 +137,5 @@ impl HostNode {
         }
     }
 }
+
+pub type DelayByStep = fn(u64) -> std::time::Duration;

@@ -31,6 +31,11 @@ impl Leader {
         &self.timings
     }
 
+    /// The hosts that still have their slots, although their delays have cost more than a swap.
+    pub fn verdicts(&self) -> impl Iterator<Item = &super::Verdict> {
+        self.faults.verdicts()
+    }
+
     /// What a replay that cannot go on exactly is waiting for, and what an operator can do.
     pub fn impasse(&self, run_state: &RunState) -> Option<&Refusal> {
         self.recovery.impasse(run_state)

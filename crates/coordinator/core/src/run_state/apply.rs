@@ -606,7 +606,12 @@ impl RunState {
             ends_trials: _,
             hiccups,
             hands_over_debt: _,
+            cleared,
         } = membership;
+        for host in cleared {
+            self.assignments.clear_of_slowness(host);
+            out.push(Change::Cleared(host));
+        }
         hiccups.into_iter().for_each(|host| self.assignments.count_failure(host, self.position));
         tried.iter().for_each(|group| self.assignments.set_group_untried(group, false));
         let index = self.log_id.index;

@@ -146,7 +146,7 @@ impl HostRecord {
     /// Whether the host's latest fault was that its passes take longer than its peers'.
     pub fn is_blamed_for_slowness(&self) -> bool {
         match (self.blamed, self.evidence) {
-            (Some(Cause::Slow), Evidence::Straggler { .. }) => true,
+            (Some(Cause::Slow), Evidence::Straggler { .. } | Evidence::Delayed { .. }) => true,
             (Some(Cause::Hung), Evidence::Overdue { phase, peers_took, .. }) => {
                 phase == HostPhase::Compute && peers_took.is_some()
             }
@@ -534,6 +534,12 @@ impl Assignments {
         if self.host(host).is_blamed_for_slowness() {
             self.machines.note_slow(self.host(host).machine, host, committed);
         }
+    }
+
+    /// The host's successor is no faster, so its slowness no longer counts against it.
+    pub(super) fn clear_of_slowness(&mut self, host: HostId) {
+        self.machines.clear(self.host(host).machine, host);
+        self.forgive(host, 1);
     }
 
     /// The group has become a participant, so its hosts are no longer blamed.

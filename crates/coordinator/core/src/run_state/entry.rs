@@ -335,6 +335,9 @@ pub struct Membership {
     /// In the last commit of a replay, whether the next round begins with a new owner of the lost debt.
     #[serde(default)]
     pub hands_over_debt: bool,
+    /// In a commit, the hosts that were swapped for slowness, and whose successors are no faster.
+    #[serde(default)]
+    pub cleared: Vec<HostId>,
 }
 
 /// A consequence of applying an entry. The leader reacts to these, and operators are shown them.
@@ -369,6 +372,8 @@ pub enum Change {
         /// The slot that it will take over.
         slot: Slot,
     },
+    /// The successor of a host that was swapped for slowness is no faster, so the verdict is taken back.
+    Cleared(HostId),
     /// A drained host was told to exit.
     Dismissed(HostId),
     /// A host was blamed for a fault.

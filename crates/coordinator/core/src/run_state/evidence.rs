@@ -3,7 +3,7 @@
 use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Digest, GroupId, HostId, HostPhase, Slot, Step};
+use spareline_protocol::{Digest, GroupId, HostId, HostPhase, Slot, Step, StepPhase};
 
 /// The kind of fault that a host is blamed for.
 #[derive(
@@ -176,6 +176,7 @@ pub enum Evidence {
         limit: Duration,
     },
     /// The host's gradient was late in several steps in a row. The times are the last step's.
+    /// Only the logs of earlier releases have this.
     Straggler {
         /// How many steps in a row the host was slow in.
         steps: u32,
@@ -228,6 +229,19 @@ pub enum Evidence {
     },
     /// The host has found that its update did not give the state that the log has.
     OffTheLog,
+    /// Commits have waited for the host's machine far more often than chance explains.
+    Delayed {
+        /// The phase that has cost most.
+        phase: StepPhase,
+        /// How many steps it has delayed.
+        steps: u32,
+        /// How long they have waited for it in all.
+        cost: Duration,
+        /// What a swap was expected to cost.
+        price: Duration,
+        /// Whether a spare takes the slot. Otherwise the group sits out.
+        has_successor: bool,
+    },
 }
 
 impl Evidence {
@@ -266,6 +280,14 @@ impl Evidence {
                     "slow in {steps} steps in a row, took {}{}",
                     over(took, limit),
                     peers(peers_took)
+                )
+            }
+            Self::Delayed { phase, steps, cost, price, has_successor } => {
+                let (phase, cost, price) = (phase.name(), Seconds(cost), Seconds(price));
+                let remedy =
+                    if has_successor { "a spare takes over" } else { "its group sits out" };
+                format!(
+                    "slow in {phase}: it delayed {steps} steps by {cost}, and a swap costs {price}; {remedy}"
                 )
             }
             Self::BrokenLink { peer_slot, broken_links, .. } => {

@@ -23,6 +23,13 @@ pub struct Slowness {
     pub retried_after: Option<Step>,
 }
 
+impl Slowness {
+    /// Whether the latest verdict has been taken back.
+    pub fn is_cleared(self) -> bool {
+        self.count == 0
+    }
+}
+
 /// Every machine that a host has joined from. A name stands for one machine in each domain.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Machines {
@@ -62,6 +69,12 @@ impl Machines {
         let count = earlier.map_or(1, |it| it.count + u32::from(it.after != after));
         let only = Some(host).filter(|_| earlier.is_none_or(|it| it.only == Some(host)));
         self.slow.insert(machine, Slowness { count, after, only, retried_after: None });
+    }
+
+    pub fn clear(&mut self, machine: MachineId, host: HostId) {
+        if let Some(it) = self.slowness(machine, host) {
+            self.slow.insert(machine, Slowness { count: 0, retried_after: Some(it.after), ..it });
+        }
     }
 
     pub fn note_at_work(&mut self, machine: MachineId, host: HostId, after: Step) {

@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use spareline_coordinator_core::{
     leader::{Leader, Observations, StepTimings},
-    run_state::RunState,
+    run_state::{Evidence, RunState},
 };
 use spareline_protocol::{HostId, MachineId, StepPhase};
 
-use super::{PhaseTime, Status, Suspect};
+use super::{PhaseTime, Remedy, Status, Suspect};
 
 const SUSPECTS_MAX: usize = 256;
 /// A host that is late by less than this part of a step is not named.
@@ -26,6 +26,7 @@ struct Figures {
     costs: [Duration; StepPhase::ALL.len()],
     evictions: u32,
     is_straggler: bool,
+    remedy: Option<Remedy>,
 }
 
 impl Figures {
@@ -57,6 +58,11 @@ pub fn rank_machines(status: &mut Status, run_state: &RunState, leader: Option<&
         let figures = hosts.entry(host).or_default();
         (figures.lateness, figures.costs) = (account.lateness, account.costs);
     }
+    for (host, phase, cost, remedy) in remedies(run_state, leader) {
+        let figures = hosts.entry(host).or_default();
+        (figures.costs, figures.remedy) = (Default::default(), Some(remedy));
+        figures.costs[phase as usize] = cost;
+    }
     let versions =
         BTreeMap::from_iter(observations.into_iter().flat_map(Observations::unusual_versions));
     let mut machines: BTreeMap<MachineId, (Figures, Option<HostId>)> =
@@ -68,6 +74,7 @@ pub fn rank_machines(status: &mut Status, run_state: &RunState, leader: Option<&
             costs: std::array::from_fn(|nth| all.costs[nth] + own.costs[nth]),
             evictions: all.evictions + own.evictions,
             is_straggler: all.is_straggler || own.is_straggler,
+            remedy: all.remedy.or(own.remedy),
         };
         *worst = worst.filter(|it| hosts[it].weight() >= own.weight()).or(Some(host));
     }
@@ -87,6 +94,7 @@ pub fn rank_machines(status: &mut Status, run_state: &RunState, leader: Option<&
                     .max_by_key(|&it| figures.costs[it as usize])
                     .filter(|_| !cost.is_zero()),
                 cost_s: cost.as_secs_f64(),
+                remedy: figures.remedy,
                 evictions: figures.evictions,
                 versions: versions.get(&machine).map(|&it| it.into()),
             }
@@ -94,6 +102,37 @@ pub fn rank_machines(status: &mut Status, run_state: &RunState, leader: Option<&
     ));
     status.versions = observations.and_then(Observations::usual_versions).map(Into::into);
     status.cordons = run_state.cordons().iter().cloned().collect();
+}
+
+/// The hosts that have cost more than a swap, with the phase and that cost. A host's latest comes last.
+fn remedies(
+    run_state: &RunState,
+    leader: Option<&Leader>,
+) -> Vec<(HostId, StepPhase, Duration, Remedy)> {
+    let assignments = run_state.assignments();
+    let past = run_state.faults().iter().filter_map(|it| {
+        let (host, Evidence::Delayed { phase, cost, .. }) = (it.fault.host, it.fault.evidence)
+        else {
+            return None;
+        };
+        let remedy = match assignments.host(host).slot() {
+            None if assignments.slowness(host)?.is_cleared() => Remedy::Cleared,
+            None => Remedy::Swapped,
+            Some(_) if assignments.host(host).is_blamed_for_slowness() => Remedy::LeftOut,
+            Some(_) => return None,
+        };
+        Some((host, phase, cost, remedy))
+    });
+    let present = leader.into_iter().flat_map(Leader::verdicts).filter_map(|it| {
+        let remedy =
+            match assignments.replacements().contains_key(&assignments.host(it.host).slot()?) {
+                true => Remedy::Swapping,
+                false if it.is_put_off => Remedy::PutOff,
+                false => Remedy::NoSpare,
+            };
+        Some((it.host, it.phase, it.cost, remedy))
+    });
+    past.chain(present).collect()
 }
 
 /// The phases of the latest step whose times are all known.

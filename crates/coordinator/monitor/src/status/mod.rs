@@ -442,10 +442,32 @@ pub struct Suspect {
     /// For how long commits have waited for it, since it began to stand out under this leader.
     #[serde(default)]
     pub cost_s: f64,
+    /// What the leader has done, if that cost has exceeded the price of a swap.
+    #[serde(default)]
+    pub remedy: Option<Remedy>,
     /// How often its hosts were evicted in the whole run.
     pub evictions: u32,
     /// What it has in the place of [`Status::versions`], if it differs.
     pub versions: Option<String>,
+}
+
+/// What the leader does about a slow machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display, IntoStaticStr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Remedy {
+    /// No faster spare can take over, and the run is no faster without its group, or needs that.
+    NoSpare,
+    /// A spare is preparing to take over.
+    Swapping,
+    /// A spare has taken over.
+    Swapped,
+    /// Its group sits out.
+    LeftOut,
+    /// It is as slow as the machine that it has replaced, so the next swap is put off.
+    PutOff,
+    /// It was swapped, but its successor is no faster.
+    Cleared,
 }
 
 /// How long one phase of a step took in a recent step.

@@ -10,20 +10,23 @@ mod inquiry;
 mod patience;
 mod probes;
 pub(super) mod response;
+mod stragglers;
 
 use spareline_protocol::{HostPhase, Slot};
 
+pub use self::stragglers::Verdict;
 use self::{
     detector::{
-        Stragglers, Suspicion, blame_hiccups, detect, is_reduction_stalled, long_batch, own_passes,
-        standstill, time_in_exchange,
+        Suspicion, blame_hiccups, detect, is_reduction_stalled, long_batch, own_passes, standstill,
+        time_in_exchange,
     },
     inquiry::Inquiry,
     response::{
-        evict, evict_stragglers, quarantine_steps, reconfigure, release_before_kill, respond,
+        Swap, evict, evict_stragglers, quarantine_steps, reconfigure, release_before_kill, respond,
     },
+    stragglers::Stragglers,
 };
-use super::{View, context::Context, hosts::copies::Copies, notify};
+use super::{View, context::Context, hosts::copies::Copies, notify, step_times::Delays};
 use crate::run_state::{Change, Entry, Membership};
 
 #[derive(Default)]
@@ -34,7 +37,13 @@ pub(super) struct Faults {
 
 impl Faults {
     pub fn detect(&self, view: View) -> Vec<Suspicion> {
-        detect(view, &self.stragglers)
+        let mut suspicions = detect(view);
+        suspicions.extend(self.stragglers.suspicions(view));
+        suspicions
+    }
+
+    pub fn verdicts(&self) -> impl Iterator<Item = &Verdict> {
+        self.stragglers.verdicts()
     }
 
     /// The suspicions that can be acted on. Leads are asked for what would settle the others.
@@ -50,18 +59,23 @@ impl Faults {
     pub fn note_step(&mut self, cx: &mut Context) {
         long_batch(cx.view()).into_iter().for_each(|it| cx.hosts.timing.note_long_batch(it));
         let (votes, timing) = cx.hosts.votes_and_timing();
-        self.stragglers.record(cx.run_state, votes, timing);
+        timing.note_passes(cx.run_state, votes);
+    }
+
+    /// Records which hosts the step that has just committed has waited for.
+    pub fn note_delays(&mut self, view: View, delays: &Delays) {
+        self.stragglers.record(view, delays);
     }
 
     /// Takes the groups that have been slow or late, or are about to be killed, out of the next step.
     pub fn evict_at_commit(
         &self,
         view: View,
-        has_faster_spare: impl Fn(Slot) -> bool,
+        swap_for: impl Fn(Slot) -> Swap,
         membership: &mut Membership,
     ) {
         release_before_kill(view, membership);
-        evict_stragglers(view, &self.stragglers, has_faster_spare, membership);
+        evict_stragglers(view, &self.stragglers, swap_for, membership);
         for fault in blame_hiccups(view, view.votes(), membership) {
             evict(view, membership, fault);
         }
@@ -74,6 +88,8 @@ impl Faults {
 
     pub fn on_change(&mut self, cx: &mut Context, change: &Change) {
         let Context { now, run_state, .. } = *cx;
+        cx.hosts.timing.changes.on_change(now, run_state, change);
+        self.stragglers.on_change(run_state, &mut cx.hosts.timing, change);
         match *change {
             Change::Committed { .. } => cx.hosts.timing.hangs.note_commit(),
             Change::Fault { fault, .. } => {
@@ -88,7 +104,6 @@ impl Faults {
                 cx.hosts.timing.hangs.note_fault(run_state, fault);
                 self.inquiry.note_blame(fault.host);
                 notify::discard_if_outvoted(cx, fault.host);
-                self.stragglers.forget_slow_steps(run_state, &mut cx.hosts.timing);
             }
             Change::Ended(_) => cx.hosts.timing.hangs = Default::default(),
             _ => {}

@@ -4,7 +4,7 @@
 //! - **Neighbours.** Hosts of one domain that fall silent together are evicted together.
 //! - **Relays.** A host is not blamed for a silence that its relay's silence explains.
 //! - **Quorum.** A host that may yet finish its work is not evicted if the run would have to pause.
-//! - **Stragglers.** A slow group finishes its step, and leaves at the commit if that gains something.
+//! - **Stragglers.** A slow host hands its slot over at a commit. Its group leaves only if that gains something.
 //!
 //! A host that fails repeatedly is quarantined once the log has its fault. [`quarantine_steps`] says
 //! for how long.
@@ -13,7 +13,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{GroupSet, NeedsGroup, Slot, Timeouts, TroubleKind};
 
-use super::detector::{Severity, Stragglers, Suspicion, blocking_silence};
+use super::{
+    detector::{Severity, Suspicion, blocking_silence},
+    stragglers::Stragglers,
+};
 use crate::{
     leader::{Presence, View},
     placement::Move,
@@ -71,39 +74,49 @@ pub(crate) fn respond(view: View, suspicions: &mut Vec<Suspicion>, membership: &
     }
 }
 
-/// Takes slow groups out of the next step, if the run is faster without them or a faster spare
-/// can take over. A host whose replacement is ready leaves without its group.
+/// How a faster spare could get the slot of a slow participant.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Swap {
+    /// There is no such spare.
+    None,
+    /// It prepares while the group trains, and takes over at a commit.
+    Handover,
+    /// The group must leave the run first.
+    AfterEviction,
+}
+
+/// Logs why slow hosts hand over their slots at this commit. Takes the others' groups out of the next step,
+/// if the run is faster without them or a spare cannot take over otherwise.
 pub(crate) fn evict_stragglers(
     view: View,
     stragglers: &Stragglers,
-    has_faster_spare: impl Fn(Slot) -> bool,
+    swap_for: impl Fn(Slot) -> Swap,
     membership: &mut Membership,
 ) {
-    let suspects = stragglers.suspicions(view);
-    if suspects.is_empty() {
-        return;
-    }
-    let groups = suspects.iter().filter_map(|it| view.group(it.fault.host)).collect();
+    membership.cleared = stragglers.cleared().into();
     // A group that returns with this commit has yet to show that it can work.
-    let returning = membership.participants.without(view.run_state.participants()).len();
+    let returning = || membership.participants.without(view.run_state.participants()).len();
+    let Some(returning) = stragglers.open(view).next().map(|_| returning()) else { return };
     let (kept, assignments) = (view.groups_to_keep() + returning, view.run_state.assignments());
-    let room = membership.participants.len().saturating_sub(kept);
-    let worth_it = stragglers.worth_leaving_out(&groups, room);
-    for Suspicion { fault, .. } in suspects {
-        let slot = assignments.host(fault.host).slot().expect("a straggler is a participant");
-        let can_swap = || !assignments.replacements().contains_key(&slot) && has_faster_spare(slot);
+    for verdict in stragglers.open(view) {
+        let slot = assignments.host(verdict.host).slot().expect("a straggler is a participant");
         if membership.moves.iter().any(|to| to.slot == slot) {
-            membership.faults.push(fault);
-        } else if membership.participants.len() > kept
-            && (worth_it.contains(slot.group) || can_swap())
+            membership.faults.push(verdict.fault(true));
+            continue;
+        }
+        let is_preparing = assignments.replacements().contains_key(&slot);
+        let swap = if is_preparing { Swap::Handover } else { swap_for(slot) };
+        // No spare can get ready for some slots while their group trains, so those may use up the slack.
+        let least = match (swap, view.needs_group(verdict.host)) {
+            (Swap::AfterEviction, needs) if needs != NeedsGroup::ToCompute => {
+                view.quorum() + returning
+            }
+            _ => kept,
+        };
+        if membership.participants.len() > least
+            && (swap == Swap::AfterEviction || Stragglers::is_better_left_out(view, verdict))
         {
-            evict(view, membership, fault);
-        } else if view.needs_group(fault.host) != NeedsGroup::ToCompute
-            && membership.participants.len() > view.quorum() + returning
-            && can_swap()
-        {
-            // No spare can get ready for this slot while its group trains.
-            evict(view, membership, fault);
+            evict(view, membership, verdict.fault(swap != Swap::None));
         }
     }
 }

@@ -88,6 +88,13 @@ impl View<'_> {
         self.budget().after_pass(self.timing().evaluation + pass).affords_passes(pass * count)
     }
 
+    /// The longest wait for a late host that leaves the time to evict it, connect again and redo the exchange.
+    pub(crate) fn wait_max(&self) -> Duration {
+        let (late_max, unit) = (self.timeouts().late_max, self.budget().unit);
+        let after = self.price_of_change() + self.time_to_redo() + unit / 2;
+        (unit * 6).saturating_sub(after).clamp(late_max / 4, late_max)
+    }
+
     /// How much longer a late host may be waited for, if the step has `spent` this on it already. The
     /// last round of a step gets some time in any case, or healthy hosts could not finish it.
     pub(crate) fn wait_left(&self, spent: Duration) -> Duration {

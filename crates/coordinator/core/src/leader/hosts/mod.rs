@@ -7,12 +7,15 @@
 mod announcement;
 mod budget;
 mod built;
+mod change_times;
 pub(super) mod copies;
 mod exceptions;
 mod group;
 mod hang_count;
 mod hearsay;
 mod host_set;
+mod medians;
+mod prices;
 mod section_votes;
 mod sections;
 mod sent_lanes;

@@ -1,6 +1,6 @@
 //! What the leader does about machines that work, but slowly.
 //!
-//! - The log remembers a slow host, and counts its whole machine as slow once a second host of it
+//! - `faults/stragglers` finds them. The log remembers a slow host, and counts its whole machine as slow once a second host of it
 //!   has been. Such hosts do not replace another slow host, and are the last choice for a failed one.
 //! - If no faster spare is at hand, a slow host keeps its slot and its group sits out, for twice as
 //!   long each time. The group follows the run meanwhile, so it can return at once.
@@ -41,8 +41,12 @@ impl View<'_> {
         self.run_state.assignments().slowness(host).is_some_and(|slowness| {
             let step = self.timing().step.get();
             let steps_since = self.run_state.committed().0 - slowness.after.0;
-            let unit = step.max(self.timeouts().quarantine_min);
-            step.mul_f64(steps_since as f64) < unit * (factor << slowness.count.min(DOUBLINGS_MAX))
+            // A group stays out until its absence has cost as much as another try would.
+            let retry = self.price_of_change() * self.run_state.spec().groups;
+            let unit = step.max(self.timeouts().quarantine_min).max(retry);
+            !slowness.is_cleared()
+                && step.mul_f64(steps_since as f64)
+                    < unit * (factor << slowness.count.min(DOUBLINGS_MAX))
         })
     }
 

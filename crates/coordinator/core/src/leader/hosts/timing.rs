@@ -2,15 +2,15 @@
 //!
 //! The detector derives its deadlines from these measurements, within the run's [`Timeouts`].
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{GroupId, GroupSet, Now, RunSpec, Timeouts};
 
-use super::hang_count::Hangs;
-use crate::run_state::Timings;
+pub(crate) use super::medians::{MovingMedian, median};
+use super::{
+    change_times::ChangeTimes, hang_count::Hangs, medians::SAMPLES_TO_RELY_ON, votes::Votes,
+};
+use crate::run_state::{RunState, Timings};
 
 /// The short timeouts apply only once some leader has seen this many rounds of heartbeats.
 const HEARTBEATS_TO_LEARN: u32 = 30;
@@ -21,51 +21,6 @@ const EVICTION_COST: Duration = Duration::from_millis(350);
 /// The leader hears of a working script's progress at least this often.
 const SIGN_OF_LIFE_GAP: Duration = Duration::from_secs(1);
 const LONG_BATCH_MEMORY_STEPS: u32 = 1_000;
-const SAMPLES_MAX: usize = 9;
-const SAMPLES_TO_RELY_ON: usize = 5;
-
-pub(crate) fn median(values: impl IntoIterator<Item = Duration>) -> Option<Duration> {
-    let mut values: Vec<_> = values.into_iter().collect();
-    let middle = values.len().checked_sub(1)? / 2;
-    Some(*values.select_nth_unstable(middle).1)
-}
-
-/// The median of the last few samples, which one fault does not move.
-#[derive(Debug, Default)]
-pub(crate) struct MovingMedian {
-    samples: VecDeque<Duration>,
-    value: Duration,
-}
-
-impl MovingMedian {
-    pub fn push(&mut self, sample: Duration) {
-        if self.samples.len() == SAMPLES_MAX {
-            self.samples.pop_front();
-        }
-        self.samples.push_back(sample);
-        self.value = median(self.samples.iter().copied()).unwrap_or_default();
-    }
-
-    pub fn get(&self) -> Duration {
-        self.value
-    }
-
-    /// Drops the newest samples. If none is left, the median is `otherwise` until the next one.
-    pub fn forget(&mut self, newest: usize, otherwise: Duration) {
-        self.samples.truncate(self.samples.len().saturating_sub(newest));
-        self.value = median(self.samples.iter().copied()).unwrap_or(otherwise);
-    }
-
-    /// The smallest recent sample, or zero if there is none.
-    pub fn smallest(&self) -> Duration {
-        self.samples.iter().min().copied().unwrap_or_default()
-    }
-
-    /// The largest recent sample, or `None` until there are enough samples to rely on.
-    pub fn largest(&self) -> Option<Duration> {
-        self.samples.iter().max().copied().filter(|_| self.samples.len() >= SAMPLES_TO_RELY_ON)
-    }
-}
 
 #[derive(Debug, Default)]
 pub(crate) struct TimingStats {
@@ -74,7 +29,7 @@ pub(crate) struct TimingStats {
     /// The same for the steps that took one round, and so had no check and no redo.
     pub undisturbed_step: MovingMedian,
     /// How long the exchange went on after the last pass, in the steps of several groups.
-    exchanges: MovingMedian,
+    pub exchanges: MovingMedian,
     /// The same for the step in flight, so far.
     exchange: Duration,
     /// How long the last step waited for a standby to fetch a sum.
@@ -119,9 +74,12 @@ pub(crate) struct TimingStats {
     pub evaluation: Duration,
     /// How often groups were admitted in the middle of that step.
     pub admissions: u32,
+    /// The groups that had the most work in the step whose commit was last proposed, and by how much that may differ.
+    pub busiest: (GroupSet, Duration),
     /// How long each group took over its own batch of that step, noted before the first check.
     pub own_passes: BTreeMap<GroupId, Duration>,
     pub hangs: Hangs,
+    pub changes: ChangeTimes,
     /// The most by which a batch has lately been longer than the others, and for how many more steps
     /// that counts.
     long_batch: (Duration, u32),
@@ -207,7 +165,7 @@ impl TimingStats {
     /// How long an exchange usually goes on after a pass of this length. Until this leader has seen
     /// one, it may be all the rest of a step.
     pub fn usual_exchange(&self, pass: Duration) -> Duration {
-        self.held_back.max(match self.exchanges.samples.is_empty() {
+        self.held_back.max(match self.exchanges.is_empty() {
             true => self.inherited_step.saturating_sub(pass),
             false => self.exchanges.get(),
         })
@@ -228,13 +186,45 @@ impl TimingStats {
     }
 
     /// Records the step that is about to commit. The first after a pause has no known length.
-    pub fn end_step(&mut self, took: Option<Duration>) {
+    pub fn end_step(&mut self, took: Option<Duration>, has_transfer: bool) {
         self.long_batch.1 = self.long_batch.1.saturating_sub(1);
+        let excess = took.unwrap_or_default().saturating_sub(self.step.get());
+        self.changes.note_step(excess, has_transfer || !self.paced.is_zero());
         let Some(took) = took.map(|it| it.saturating_sub(self.paced)) else { return };
         self.step.push(took);
         if self.round_began_at == self.step_began_at {
             self.undisturbed_step.push(took);
         }
+    }
+
+    /// Records how long the groups have taken for a pass, by a round's complete votes.
+    pub fn note_passes(&mut self, run_state: &RunState, votes: &Votes) {
+        // A replay distributes work unevenly, so its times are not comparable.
+        if run_state.position() < run_state.committed() {
+            return;
+        }
+        // A group without a batch shows no pace.
+        let per_pass =
+            |group| votes.slowest(group)?.1.checked_div(run_state.parts_of(group).count() as u32);
+        let times = Vec::from_iter(run_state.contributors().iter().filter_map(per_pass));
+        let longest = times.iter().max().copied().unwrap_or_default();
+        self.slowest.push(longest);
+        let usual = median(times).unwrap_or_default();
+        self.spread.push(longest - usual);
+        let parts = |group| run_state.parts_of(group).count();
+        let most = run_state.contributors().iter().map(parts).max();
+        let busiest =
+            run_state.contributors().iter().filter(|&it| Some(parts(it)) == most).collect();
+        self.busiest = (busiest, run_state.unevenness(usual));
+    }
+
+    /// Drops the latest steps from the measurements. Without their delay they would have taken `pace`.
+    pub fn forget_slow_steps(&mut self, steps: usize, pace: Duration) {
+        let pass = self.slowest.get().saturating_sub(self.spread.get());
+        self.step.forget(steps, pace);
+        self.undisturbed_step.forget(steps, pace);
+        self.slowest.forget(steps, pass.min(pace));
+        self.spread.forget(steps, Duration::ZERO);
     }
 
     /// Records a pass that has taken this much longer than the others, through no fault of its host.

@@ -9,7 +9,7 @@ use spareline_protocol::{
 };
 
 pub(crate) use self::group_pass::GroupPass;
-use super::timing::median;
+use super::medians::median;
 use crate::run_state::RunState;
 
 /// All hosts wait from the last vote until the commit. So votes are summed up as they come, and

@@ -116,8 +116,8 @@ impl Roster {
         recovery: &Recovery,
     ) -> Membership {
         let mut membership = Self::with_arrivals(view, digests);
-        let has_faster_spare = |slot| self.scheduler(view, &[], recovery).has_faster_spare(slot);
-        faults.evict_at_commit(view, has_faster_spare, &mut membership);
+        let swap_for = |slot| self.scheduler(view, &[], recovery).swap_for(slot);
+        faults.evict_at_commit(view, swap_for, &mut membership);
         self.release_leavers(view, recovery, &mut membership);
         membership
     }

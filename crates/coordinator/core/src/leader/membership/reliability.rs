@@ -70,7 +70,9 @@ impl Reliability {
             let marks = record.trust.caught
                 + u32::from(view.is_known_slow(host))
                 + u32::from(failing.contains(&record.machine));
-            self.failures(view, host) + marks * FAILURES_TOLERATED_MAX
+            // One that has recovered or was cleared may be slow after all, so an untried spare goes first.
+            let was_slow = view.run_state.assignments().slowness(host).is_some();
+            self.failures(view, host) + u32::from(was_slow) + marks * FAILURES_TOLERATED_MAX
         }
     }
 

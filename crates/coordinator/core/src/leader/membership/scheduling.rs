@@ -15,7 +15,7 @@ use crate::{
         Presence, View,
         faults::{
             detector::{Severity, Suspicion, is_busy},
-            response::replacement_timeout,
+            response::{Swap, replacement_timeout},
         },
         hosts::copies::Copies,
     },
@@ -103,13 +103,20 @@ impl Scheduler<'_> {
         self.protect_last_copies(&mut Copies::of(self.view), moves)
     }
 
-    /// Whether a faster host could take this slot if its group left the participants.
-    pub fn has_faster_spare(&self, slot: Slot) -> bool {
-        let mut occupancy = self.without_slow_spares(self.occupancy());
+    /// How a faster host could take this participant's slot.
+    pub fn swap_for(&self, slot: Slot) -> Swap {
+        if self.view.run_state.assignments().unassigned().all(|it| it.1.role != Role::Spare) {
+            return Swap::None;
+        }
+        let mut occupancy = self.without_slow_spares(self.without_leaving_spares());
+        let moves = occupancy.replacements(slot);
+        if !moves.is_empty() && moves.iter().all(|to| self.view.can_prepare_alone(to)) {
+            return Swap::Handover;
+        }
         occupancy.training = self.view.run_state.spec().group_ids().collect::<GroupSet>();
         occupancy.training.remove(slot.group);
         self.give_up_on(&mut occupancy, slot);
-        !occupancy.fill().is_empty()
+        if occupancy.fill().is_empty() { Swap::None } else { Swap::AfterEviction }
     }
 
     /// The moves that replace slow hosts of absent groups with faster ones. A paused run has no time

@@ -238,7 +238,7 @@ impl StepInFlight {
                 verification.note_step(run_state, took, timing.step.get());
             }
             timing.end_exchange(run_state.participants());
-            timing.end_step(took);
+            timing.end_step(took, run_state.transfer().is_some_and(|it| it.is_due));
         }
         cx.hosts.timing.commit_proposed_at = now;
         faults.note_step(cx);

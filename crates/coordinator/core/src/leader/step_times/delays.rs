@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{GroupId, HostId, Rank, Slot, StepPhase, StepTimes};
+use spareline_protocol::{GroupId, GroupSet, HostId, Rank, Slot, StepPhase, StepTimes};
 
 use crate::{
     leader::hosts::{timing::median, votes::Votes},
@@ -27,12 +27,32 @@ pub struct Delay {
     pub cost: Duration,
     /// How much sooner the step would have committed if only this host had been on time.
     pub alone: Duration,
+    /// The part of `cost` that another machine in its slot might not have had.
+    pub of_machine: Duration,
+}
+
+/// The phases whose length depends on a host's machine. The others depend on its role: an evaluation falls
+/// to whichever group is first, a snapshot to the hosts that save, and some hosts get the sum before others.
+const OF_MACHINE: [StepPhase; 6] = {
+    use StepPhase::{Checks, Collectives, Disk, Load, Pass, Update};
+    [Update, Load, Pass, Collectives, Checks, Disk]
+};
+
+/// What one commit has waited for.
+pub(crate) struct Delays {
+    /// The groups that were compared: those with the most work.
+    pub groups: GroupSet,
+    /// By how much their work may still have differed.
+    pub unevenness: Duration,
+    /// From the previous commit to this one.
+    pub took: Duration,
+    pub delays: Vec<Delay>,
 }
 
 impl Delay {
     /// A wait for this host and no other.
     pub(super) fn of(host: HostId, phase: StepPhase, time: Duration) -> Self {
-        Self { host, phase, late_s: time.as_secs_f64(), cost: time, alone: time }
+        Self { host, phase, late_s: time.as_secs_f64(), cost: time, alone: time, of_machine: time }
     }
 }
 
@@ -44,8 +64,8 @@ struct Arrival<'a> {
     times: &'a StepTimes,
 }
 
-/// The delays of each group of a step that has committed, early ones included.
-pub(super) fn find(run_state: &RunState, votes: &Votes) -> Vec<Delay> {
+/// The delays of these groups of a step that has committed, early ones included.
+pub(crate) fn find(run_state: &RunState, votes: &Votes, groups: &GroupSet) -> Vec<Delay> {
     use StepPhase::{
         Checks, Collectives, Disk, Exchange, HeldUp, Load, Pass, Script, Snapshot, Standby, Update,
     };
@@ -61,13 +81,13 @@ pub(super) fn find(run_state: &RunState, votes: &Votes) -> Vec<Delay> {
         let (rank, times) = ranks.max_by_key(|it| it.1.until_end_of(Standby))?;
         Some(Arrival { at: times.until_end_of(Standby), slot: slot(group, *rank), times })
     };
-    let groups = || run_state.participants().iter();
     let before = [Snapshot, Update, Script, Load, Checks, Collectives, Pass];
-    let mut delays = share_out(run_state, groups().filter_map(gradient).collect(), &before);
+    let mut delays = share_out(run_state, groups.iter().filter_map(gradient).collect(), &before);
 
     // A slow link delays all groups alike, so only a receiver can name its sender.
     let senders = run_state.spec().ranks().filter_map(|it| votes.laggard(it));
     if let Some((slot, lag)) = senders.max_by_key(|it| it.1)
+        && groups.contains(slot.group)
         && let Some(host) = run_state.assignments().holder(slot)
     {
         let of_group = |it: &&Delay| {
@@ -78,7 +98,7 @@ pub(super) fn find(run_state: &RunState, votes: &Votes) -> Vec<Delay> {
     }
     delays.extend(share_out(
         run_state,
-        groups().filter_map(vote).collect(),
+        groups.iter().filter_map(vote).collect(),
         &[Disk, Standby, Exchange],
     ));
     delays
@@ -101,6 +121,8 @@ fn share_out(run_state: &RunState, mut arrivals: Vec<Arrival>, phases: &[StepPha
             phase: phases.iter().copied().max_by_key(excess)?,
             late_s: at.as_secs_f64() - middle.as_secs_f64(),
             cost,
+            of_machine: cost
+                .min(phases.iter().filter(|it| OF_MACHINE.contains(it)).map(excess).sum()),
             alone: if awaited == 1 { gap } else { Duration::ZERO },
         })
     };

@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 
 use spareline_protocol::StepPhase;
 
+pub(super) use self::delays::{Delays, find as find_delays};
 use self::summary::Ended;
 pub use self::{
     delays::Delay,
@@ -46,34 +47,36 @@ impl StepTimings {
 
     /// Call this before the next round is announced.
     pub(super) fn on_applied(&mut self, cx: &mut Context, changes: &[Change]) {
-        let is_fair = |it: &Change| match it {
-            Change::Committed { groups, batches, .. } => {
-                Some(changes.len() == 1 && groups.len() == *batches as usize)
-            }
-            _ => None,
-        };
-        let Some(is_fair) = changes.iter().find_map(is_fair) else { return };
+        if !changes.iter().any(|it| matches!(it, Change::Committed { .. })) {
+            return;
+        }
         self.unread = Some(Ended {
             step: cx.run_state.committed(),
             began_at: cx.hosts.timing.step_began_at,
             proposed_at: cx.hosts.timing.commit_proposed_at,
             committed_at: cx.now,
-            is_fair,
+            is_fair: changes.len() == 1,
             disks: cx.storage.sums.writes.take_disk_waits(),
         });
     }
 
-    pub(super) fn on_wake(&mut self, cx: &mut Context) {
+    /// Reads the votes of a step that has just committed. Returns its delays, if its groups can be compared.
+    pub(super) fn on_wake(&mut self, cx: &mut Context) -> Option<Delays> {
         let votes = cx.hosts.take_former_votes();
-        let Some((ended, votes)) = self.unread.take().zip(votes) else { return };
+        let (ended, votes) = self.unread.take().zip(votes)?;
+        cx.hosts.timing.changes.note_votes(&votes);
+        let (groups, unevenness) = std::mem::take(&mut cx.hosts.timing.busiest);
         let (view, mut summary) = (cx.view(), StepSummary::of(&ended, &votes));
-        if ended.is_fair {
+        let delays = (ended.is_fair && !groups.is_empty()).then(|| {
             let disk = |&(host, time)| Delay::of(host, StepPhase::Sync, time);
-            let found = delays::find(view.run_state, &votes).into_iter();
-            let found = Vec::from_iter(found.chain(ended.disks.iter().map(disk)));
-            self.ledger.record(&found, view.timing().step.get());
+            let mut delays = find_delays(view.run_state, &votes, &groups);
+            delays.extend(ended.disks.iter().map(disk));
+            Delays { groups, unevenness, took: summary.took, delays }
+        });
+        if let Some(Delays { delays, .. }) = delays.as_ref().filter(|it| it.unevenness.is_zero()) {
+            self.ledger.record(delays, view.timing().step.get());
             summary.last =
-                found.into_iter().filter(|it| !it.cost.is_zero()).max_by_key(|it| it.cost);
+                delays.iter().filter(|it| !it.cost.is_zero()).max_by_key(|it| it.cost).copied();
         }
         if let Some(previous) = self.steps.back_mut().filter(|it| it.step.next() == ended.step) {
             previous.complete(&votes);
@@ -82,5 +85,6 @@ impl StepTimings {
             self.steps.pop_front();
         }
         self.steps.push_back(summary);
+        delays
     }
 }

@@ -17,7 +17,7 @@ pub(super) struct Ended {
     pub began_at: Now,
     pub proposed_at: Now,
     pub committed_at: Now,
-    /// Whether each group has computed one batch, and all hosts are still in their slots.
+    /// Whether all hosts are still in their slots.
     pub is_fair: bool,
     pub disks: Vec<(HostId, Duration)>,
 }
@@ -41,7 +41,7 @@ pub struct StepSummary {
     pub longest: [Option<(Duration, Slot)>; StepPhase::ALL.len()],
     /// From the last vote until the leader proposed the commit. That is mostly its wait for disks.
     pub after_votes: Duration,
-    /// The host that has delayed the step most. There is none if the groups have changed, or had unequal work.
+    /// The host that has delayed the step most. There is none if the groups have changed.
     pub last: Option<Delay>,
 }
 

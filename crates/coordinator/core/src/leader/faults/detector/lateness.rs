@@ -119,11 +119,28 @@ impl View<'_> {
             blamed.is_some()
                 && matches!(evidence, Evidence::Overdue { limit, .. } if limit >= self.timeouts().late_max)
         };
-        self.activity(host).cancelled_for.is_some()
-            && self.time_to_end_late_pass(host).is_some()
-            && !self.is_tied_standby(host)
-            && members().any(goes_on)
-            && !members().any(has_had_late_max)
+        self.hangs_in_its_loader(host)
+            || self.activity(host).cancelled_for.is_some()
+                && self.time_to_end_late_pass(host).is_some()
+                && !self.is_tied_standby(host)
+                && members().any(goes_on)
+                && !members().any(has_had_late_max)
+    }
+
+    /// Whether the host was evicted from steady work for a load that still goes on. A successor that is as
+    /// late with that batch keeps the slot, or a batch that nobody can load would use up the spares.
+    fn hangs_in_its_loader(&self, host: HostId) -> bool {
+        let Activity { phase, elapsed, .. } = self.session(host).report.activity;
+        let last_fault = || self.run_state.faults().iter().rfind(|it| it.fault.host == host);
+        phase == HostPhase::LoadBatch
+            && self.run_state.assignments().host(host).blamed.is_some()
+            && last_fault().is_some_and(|it| {
+                let worked = self.run_state.steps().contributors(it.after);
+                let grace = self.heartbeat_timeout + self.timing().step.get() * STEPS_BEFORE_TAKEOVER;
+                matches!(it.fault.evidence, Evidence::Overdue { phase: HostPhase::LoadBatch, observed, .. } if elapsed > observed + grace)
+                    && worked.zip(it.slot).is_some_and(|(groups, slot)| groups.contains(slot.group))
+            })
+            && is_busy(*self, host)
     }
 
     /// How long an evicted host may stay in a pass that may only be long, before it is blamed. Most

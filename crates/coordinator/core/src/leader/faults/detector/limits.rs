@@ -60,7 +60,7 @@ impl Limit {
             // The groups that have finished go on without this one. It keeps the batch once that has
             // loaded, and comes back.
             HostPhase::LoadBatch if pass.is_some() && loads_own_batch(view, host) => {
-                Self::fixed(timeouts.late_max)
+                Self::fixed(view.wait_max())
             }
             HostPhase::LoadBatch if let Some(limit) = checkers_load(view, host) => {
                 Self::fixed(limit)
@@ -180,25 +180,22 @@ pub struct StepProgress {
     pub pass: Option<Duration>,
 }
 
-/// How much longer than its peers a participant may take. The more groups have finished, and the
-/// less a wrong eviction would cost, the shorter the margin.
+/// How much longer than its peers a participant may take. Once half of the groups have finished, the step
+/// waits until that has cost as much as evicting the others would, and in any case beyond the usual noise.
 pub fn margin(view: View, group: GroupId, progress: StepProgress) -> Duration {
     let (timing, timeouts) = (view.timing(), view.timeouts());
     let StepProgress { finished, total, pass } = progress;
     let step = timing.step.get().max(pass.unwrap_or_default());
-    let spread = timing.spread.largest().map(|most| (most * 3 / 2).max(timing.spread.get() * 3));
-    let long = match finished {
+    let price =
+        view.price_of_eviction(group, total.saturating_sub(finished), step).min(view.wait_max());
+    let margin = match finished {
         // Every group may be running code that the script has not declared.
         0 if pass.is_none() && total > 1 => return timeouts.user_code,
         0 => return timeouts.no_peers + step * 10,
         _ if finished * 2 < total => view.heartbeat_timeout * 2 + (step * 3).min(timeouts.late_max),
-        _ => {
-            let usual = spread.map_or(step, |spread| spread.max(step / 2));
-            usual.min(timeouts.late_max).max(view.heartbeat_timeout)
-        }
+        _ => noise(view, group, progress, step).min(view.wait_max()),
     };
-    let short = spread.and_then(|spread| short_margin(view, group, progress, step, spread));
-    let margin = short.map_or(long, |short| short.min(long));
+    let margin = margin.max(price);
     // An eviction for a long batch saves nothing, since all groups wait for that batch afterwards.
     let long_batch = timing.long_batch().map(|it| (it * 2).min(timeouts.late_max));
     let margin = margin.max(long_batch.unwrap_or_default());
@@ -211,28 +208,27 @@ pub fn margin(view: View, group: GroupId, progress: StepProgress) -> Duration {
     margin.min(left) + first_step
 }
 
-/// The margin once three quarters of the groups have finished, unless this one has just rejoined.
-fn short_margin(
-    view: View,
-    group: GroupId,
-    StepProgress { finished, total, .. }: StepProgress,
-    step: Duration,
-    spread: Duration,
-) -> Option<Duration> {
+/// How late a sound group may well be.
+fn noise(view: View, group: GroupId, progress: StepProgress, step: Duration) -> Duration {
     let (run_state, timing) = (view.run_state, view.timing());
-    let was_in_last_step = run_state.steps().contributors(run_state.position())?.contains(group);
-    if finished * 4 < total * 3 || !was_in_last_step {
-        return None;
-    }
-    // An evicted group misses about two steps, so waiting for it is worth that much.
-    let worth = (step * 2 / total as u32).max(spread);
+    let spread = timing.spread.largest().map(|most| (most * 3 / 2).max(timing.spread.get() * 3));
+    let contributors = run_state.steps().contributors(run_state.position());
     // The report that shows the lateness may take one heartbeat interval more.
-    let floor = timing.blocking_timeout.saturating_sub(run_state.spec().heartbeat());
-    let least = (step / 4).max(floor);
-    // A host that was never at fault keeps its slot when it is evicted for lateness.
+    let hiccup = timing.blocking_timeout.saturating_sub(run_state.spec().heartbeat());
     let mut unfinished = view.members(group).filter(|&host| !view.has_gradient(host));
-    let is_cheap = finished + 1 == total && unfinished.all(|host| view.failures(host) == 0);
-    Some(worth.max(if is_cheap { least.min((step / 8).max(timing.grace(group))) } else { least }))
+    let least = if spread.is_none()
+        || progress.finished * 4 < progress.total * 3
+        || !contributors.is_some_and(|it| it.contains(group))
+    {
+        view.heartbeat_timeout.max(step / 2)
+    } else if progress.finished + 1 == progress.total && unfinished.all(|it| view.failures(it) == 0)
+    {
+        // A host that was never at fault keeps its slot when it is evicted for lateness.
+        timing.grace(group).min(hiccup.max(step / 4))
+    } else {
+        hiccup.max(step / 4).min(view.heartbeat_timeout.max(step / 2))
+    };
+    spread.unwrap_or(step).max(least)
 }
 
 /// A host may have been blamed before over a task that rightly takes longer, so it gets more time.

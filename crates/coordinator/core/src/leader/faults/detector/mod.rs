@@ -8,7 +8,6 @@ mod failing_passes;
 mod lateness;
 mod limits;
 mod links;
-mod stragglers;
 mod suspicion;
 #[cfg(test)]
 mod tests;
@@ -26,7 +25,6 @@ pub(crate) use self::{
         cut_off_warning, is_reduction_stalled, standstill, time_in_exchange, witnesses,
         would_leave_cut_off_group,
     },
-    stragglers::Stragglers,
     suspicion::{Severity, Suspicion},
 };
 use crate::{
@@ -37,7 +35,7 @@ use crate::{
 /// No resync takes this many steps, so a host whose updates differ has failed again by then.
 const STEPS_TO_RELAPSE_MAX: u64 = 2_000;
 
-pub(crate) fn detect(view: View, stragglers: &Stragglers) -> Vec<Suspicion> {
+pub(crate) fn detect(view: View) -> Vec<Suspicion> {
     let mut suspicions = Vec::new();
     for group in view.run_state.spec().group_ids() {
         let mut found: Vec<_> =
@@ -55,7 +53,6 @@ pub(crate) fn detect(view: View, stragglers: &Stragglers) -> Vec<Suspicion> {
     deadlines::check_standbys(view, &mut suspicions);
     deadlines::check_standstill(view, &mut suspicions);
     links::check(view, &mut suspicions);
-    suspicions.extend(stragglers.suspicions(view));
     suspicions.extend(failing_passes::suspicions(view));
     suspicions.retain(|it| !view.do_ties_explain(it.fault));
     suspicions

@@ -14,6 +14,7 @@ use crate::{
     leader::{
         LinkId,
         hosts::votes::Votes,
+        step_times::{Delays, find_delays},
         testing::{Cluster, NOW, ms},
     },
     run_state::{
@@ -21,7 +22,7 @@ use crate::{
             self, Closed, Corrupt, Deaf, FellBehind, Hung, Late, Silent, Stuck, TrainerFailed,
             Unreachable,
         },
-        Entry, Fault, Membership, Review,
+        Change, Entry, Fault, Membership, Review,
     },
 };
 
@@ -69,12 +70,12 @@ fn held_up_for_a_minute(cluster: &mut Cluster) {
 
 /// Has a host vote before any heartbeat has shown its gradient.
 fn votes(cluster: &mut Cluster, slot: &str) {
-    let (from, vote) = (cluster.incarnations(&[slot])[0], vote(cluster, 1000, 0, 0));
+    let (from, vote) = (cluster.incarnations(&[slot])[0], vote(cluster));
     let Cluster { run_state, leader } = cluster;
     leader.on_request(run_state, LinkId(0), from, Request::Vote(vote));
 }
 
-fn vote(cluster: &Cluster, took_ms: u64, excused_ms: u64, blocked_ms: u64) -> Vote {
+fn vote(cluster: &Cluster) -> Vote {
     Vote {
         generation: cluster.run_state.generation(),
         step: Step(2),
@@ -82,11 +83,7 @@ fn vote(cluster: &Cluster, took_ms: u64, excused_ms: u64, blocked_ms: u64) -> Vo
         norm_squared: 0.0,
         summary: None,
         loss: None,
-        times: StepTimes::from_iter([
-            (StepPhase::Load, ms(excused_ms)),
-            (StepPhase::Collectives, ms(blocked_ms)),
-            (StepPhase::Pass, ms(took_ms - excused_ms - blocked_ms)),
-        ]),
+        times: StepTimes::from_iter([(StepPhase::Pass, ms(1000))]),
         waited: None,
         stop_asked_in: None,
         has_transferred: false,
@@ -109,22 +106,27 @@ fn unanswered(cluster: &mut Cluster, slot: &str, peers: &[&str], millis: u64) {
     cluster.session(slot).report.unanswered = silences.collect();
 }
 
-/// Records steps in which g1r1 takes this long, of which some is excused, and its group waits for
-/// it.
-fn steps(cluster: &mut Cluster, count: u32, took_ms: u64, excused_ms: u64) {
+/// Records steps in which g1r1 takes this long, and its group waits for it. What is beyond 1 s is in `phase`.
+fn steps(cluster: &mut Cluster, count: u32, took_ms: u64, phase: StepPhase) {
+    let (took, late) = (ms(took_ms), ms(took_ms - 1000));
     let mut votes = Votes::new(&cluster.run_state);
     for slot in cluster.run_state.spec().slots() {
-        let vote = match (slot.group, slot.rank.0) {
-            (GroupId(1), 1) => vote(cluster, took_ms, excused_ms, 0),
-            (GroupId(1), _) => vote(cluster, took_ms + 1, 0, took_ms - 1000),
-            _ => vote(cluster, 1000, 0, 0),
-        };
+        let mut vote = vote(cluster);
+        match (slot.group, slot.rank.0) {
+            (GroupId(1), 1) => vote.times.add(phase, late),
+            (GroupId(1), _) => vote.times.add(StepPhase::Collectives, late + ms(1)),
+            _ => vote.times.add(StepPhase::Exchange, late + ms(1)),
+        }
         votes.record(slot, vote);
     }
     let Cluster { run_state, leader } = cluster;
-    (0..count).for_each(|_| {
-        leader.faults.stragglers.record(run_state, &votes, &mut leader.shared.hosts.timing)
-    });
+    let groups = run_state.participants().clone();
+    let delays = find_delays(run_state, &votes, &groups);
+    let delays = Delays { groups, unevenness: ms(0), took, delays };
+    for _ in 0..count {
+        leader.shared.hosts.timing.note_passes(run_state, &votes);
+        leader.faults.note_delays(leader.shared.view(run_state), &delays);
+    }
 }
 
 /// Logs that a pass of this host was overdue, and leaves its group among the participants.
@@ -406,13 +408,25 @@ fn the_end_of_a_broken_link_with_more_broken_links_is_named() {
 
 #[test]
 #[rustfmt::skip]
-fn a_straggler_is_slow_in_five_steps_in_a_row() {
+fn a_straggler_has_delayed_five_steps_and_cost_more_than_a_swap() {
+    use StepPhase::{Load, Pass, Script};
+    const STRAGGLER: &[(&str, Cause, Severity)] = &[("g1r1", Cause::Slow, Slow)];
+    fn steps(cluster: &mut Cluster, count: u32, took_ms: u64, phase: StepPhase) {
+        if cluster.timing().slowest.get().is_zero() {
+            self::steps(cluster, 9, 1000, phase);
+        }
+        self::steps(cluster, count, took_ms, phase);
+    }
     check(&[
-        ("four slow steps", |c| steps(c, 4, 1500, 0), &[]),
-        ("five", |c| steps(c, 5, 1500, 0), &[("g1r1", Cause::Slow, Slow)]),
-        ("a good step between", |c| { steps(c, 4, 1500, 0); steps(c, 1, 1000, 0); steps(c, 4, 1500, 0) }, &[]),
-        ("worth waiting for", |c| steps(c, 9, 1200, 0), &[]),
-        ("slow batches", |c| steps(c, 9, 5000, 4000), &[]),
+        ("four slow steps", |c| steps(c, 4, 1500, Pass), &[]),
+        ("five", |c| steps(c, 5, 1500, Pass), STRAGGLER),
+        ("a good step between", |c| { steps(c, 4, 1500, Pass); steps(c, 1, 1000, Pass); steps(c, 1, 1500, Pass) }, STRAGGLER),
+        ("recovered", |c| { steps(c, 5, 1500, Pass); steps(c, 5, 1000, Pass) }, &[]),
+        ("cheaper than a swap so far", |c| steps(c, 9, 1100, Pass), &[]),
+        ("but not for long", |c| steps(c, 12, 1100, Pass), STRAGGLER),
+        ("no slower than a spare may be", |c| steps(c, 900, 1020, Pass), &[]),
+        ("a slow loader", |c| steps(c, 5, 5000, Load), STRAGGLER),
+        ("evaluations", |c| steps(c, 9, 5000, Script), &[]),
     ]);
 }
 
@@ -420,12 +434,18 @@ fn a_straggler_is_slow_in_five_steps_in_a_row() {
 fn the_steps_of_a_straggler_widen_no_deadline_once_it_has_gone() {
     for (evicted, is_forgotten) in [(1, true), (2, false)] {
         let mut cluster = Cluster::new();
-        steps(&mut cluster, 9, 9000, 0);
+        steps(&mut cluster, 9, 9000, StepPhase::Pass);
         (0..9).for_each(|_| cluster.timing().step.push(ms(9000)));
-        cluster.evict(&[evicted], Some((&format!("g{evicted}r1"), Cause::Slow)));
+        let (host, fenced) = (cluster.host(&format!("g{evicted}r1")), Some(GroupId(evicted)));
+        let (fault, slot) = (Fault::new(host, Cause::Slow), Some(cluster.slot(host)));
+        cluster.evict(&[evicted], None);
         let Cluster { run_state, leader } = &mut cluster;
         let timing = &mut leader.shared.hosts.timing;
-        leader.faults.stragglers.forget_slow_steps(run_state, timing);
+        leader.faults.stragglers.on_change(
+            run_state,
+            timing,
+            &Change::Fault { fault, slot, fenced },
+        );
         let longest = [&timing.step, &timing.slowest, &timing.spread].map(|it| it.get());
         assert_eq!(longest.map(|it| it <= ms(1000)), [is_forgotten; 3]);
     }
@@ -482,7 +502,7 @@ fn a_step_with_a_check_does_not_delay_the_redo_for_a_pass_that_is_held_up() {
     for _ in 0..9 {
         cluster.timing().begin_step(NOW - ms(50_000));
         cluster.timing().begin_round(NOW - ms(30_000), &groups, &groups, true);
-        cluster.timing().end_step(Some(ms(40_000)));
+        cluster.timing().end_step(Some(ms(40_000)), false);
     }
     cluster.timing().begin_step(NOW - ms(9000));
     cluster.doing("g1r1", Compute, 4100).waits_for = Some(Blocker::Peers);
@@ -496,7 +516,7 @@ fn a_slow_disk_in_every_step_does_not_lengthen_the_wait_for_a_last_sum() {
     let groups = cluster.run_state.participants().clone();
     for _ in 0..9 {
         cluster.timing().end_exchange(&groups);
-        cluster.timing().end_step(Some(ms(20_000)));
+        cluster.timing().end_step(Some(ms(20_000)), false);
     }
     cluster.timing().begin_step(NOW - ms(25_000));
     cluster.session("g1r1").report.computed = None;

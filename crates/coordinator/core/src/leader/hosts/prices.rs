@@ -1,0 +1,67 @@
+//! What a change of the groups costs the run, in seconds for which all groups might as well stand still.
+//!
+//! The leader weighs every delay against these prices: a late group against its eviction, and a slow machine
+//! against a swap. They follow from what this leader has measured, and from the hosts' reports until then.
+
+use std::time::Duration;
+
+use spareline_protocol::{GroupId, HostId, HostPhase, NeedsGroup, Rank, Ties};
+
+use super::View;
+
+/// A group that is evicted for lateness misses the step in flight and the next.
+const STEPS_MISSED: u32 = 2;
+
+impl View<'_> {
+    /// What the groups need to connect after one of them has left, come back or changed a host.
+    pub(crate) fn price_of_change(&self) -> Duration {
+        // Earlier connects may have been among fewer groups, as at the start of a run.
+        let changes = &self.timing().changes;
+        changes.connects.get().max(changes.latest_connect)
+    }
+
+    /// What it costs to evict so many late groups like this one, redo the exchange, and take them back.
+    pub(crate) fn price_of_eviction(
+        &self,
+        group: GroupId,
+        count: usize,
+        step: Duration,
+    ) -> Duration {
+        // The group of a script comes back by a trial, in which it has no batch.
+        let missed = STEPS_MISSED + u32::from(self.run_state.settings(Rank(0)).is_some());
+        let tied = self.speakers(group).find(|&it| self.ties(it) != Ties::Loose);
+        let restart = tied.map(|it| self.time_to_return(it)).unwrap_or_default();
+        let absence = step * missed + restart;
+        self.price_of_change() * 2 + self.time_to_redo() + self.share_of(absence) * count as u32
+    }
+
+    /// What it costs to give this participant's slot to a spare. The spare's first step is a trial.
+    pub(crate) fn price_of_swap(&self, host: HostId) -> Duration {
+        let arrival = self.timing().changes.arrivals.get().max(self.price_of_change());
+        let absence = match self.needs_group(host) {
+            NeedsGroup::ToCompute => Duration::ZERO,
+            _ => self.price_of_change() + self.share_of(self.time_to_return(host)),
+        };
+        (arrival + absence + self.share_of(self.timing().step.get())).max(self.timeouts().swap_min)
+    }
+
+    /// How long the others exchange again after an eviction.
+    pub(super) fn time_to_redo(&self) -> Duration {
+        self.timing().exchanges.get()
+    }
+
+    /// How long the host's group is out if it must set up again.
+    fn time_to_return(&self, host: HostId) -> Duration {
+        let (timing, times) = (self.timing(), self.activity(host).times);
+        let set_up = [HostPhase::Init, HostPhase::Rendezvous].map(|it| times.get(it));
+        match timing.changes.returns.get() {
+            Duration::ZERO => timing.restarts.get() + set_up.into_iter().flatten().sum(),
+            measured => measured.min(self.timeouts().init_max),
+        }
+    }
+
+    /// What the run loses while one group is out for this long.
+    fn share_of(&self, absence: Duration) -> Duration {
+        absence / self.run_state.participants().len().max(1) as u32
+    }
+}

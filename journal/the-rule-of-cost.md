@@ -1,0 +1,52 @@
+# The rule of cost
+
+2027-01-10
+
+**The problem.** Fixed thresholds decided who was evicted, and they erred on both sides. A machine had to be late by a quarter of a pass in five steps in a row, and its loader did not count, so a slow one kept its slot beside an idle spare.
+Meanwhile a delay of an eighth of a step evicted a group, although two new communicators then stalled all groups for seconds.
+
+## What the leader does now
+
+It waits for a late group until that has cost as much as the eviction would, and keeps a slow machine until its delays have cost as much as a swap. That is the rule for renting skis, and it loses at most twice what hindsight would.
+[The module's notes](../crates/coordinator/core/src/leader/faults/README.md#the-rule-of-cost) list the prices.
+
+## Whose delay it is
+
+A price alone is not enough. One collector pause can cost more than a swap, and the spare would pause as often.
+
+| Option | Result |
+|---|---|
+| Swap once the delay that a machine *alone* has added exceeds the price | Not built. It is zero for two machines that are equally slow, and under noise every machine reaches any price in the end. |
+| Five late steps in a row | The old rule. It misses bursts, and no threshold for "late" suits both quiet and noisy runs. |
+| The mean lateness, against its standard deviation | Not built. Pauses and long batches have heavy tails, and one of them would decide. |
+| **Bet that the machine bears more than its share of each delayed step** | Chosen. If the groups are alike the bet is fair, whatever the noise looks like. A verdict takes odds of 10,000 times the number of groups, and five steps at least. |
+
+The bet runs at seven sizes of delay, from 3% of a step to two steps. With one size, the many steps that are a millisecond late would drown a machine that stalls for 10 s in one step of a hundred.
+While no other machine has been as late, a step weighs as in a run of 16 groups. Otherwise a run of two would need 18 steps for any verdict.
+
+## What failed
+
+- **The last vote counted in full.** The group that receives another's buffers then always looked slow, by 4.4 s a step on a narrow link. Now only the phases that depend on the machine count, and a link counts only if receivers name it.
+- **One debt for all sizes.** A single long batch paid the price, and a simulated clock that ran 1% fast supplied the evidence. Now a delay counts at each size for at most four times that size.
+- **Five long batches on one group** got its host swapped. A run in which a batch has proved long now needs ten steps, as before.
+- **`swap_min_s` also gated leaving a group out.** A host that was three times as slow then stayed for five more steps while its spare could not get the state.
+- **Each slower spare became the measure for the next**, so two equally slow spares looked like slow data. The measure is now the best host that the slot has had.
+
+## What it gains
+
+Real PyTorch on CPUs, with passes that sleep, in a development build. Each figure is one run on four cores of a busy machine, before and after. A share is of the same run's pace before the fault, and one spare is idle.
+
+| Fault | Groups | Before | After |
+|---|--:|--:|--:|
+| A loader takes 3 s, in steps of 1.1 s | 4 | 28% | 99% |
+| Passes take 22% longer | 8 | 85% | 100% |
+| A loader hangs | 3 | 68% | 100% |
+| One pass is 1.5 s late, with NCCL's published times on the fake GPU | 4 | All stand for 6.6 s | 1.3 s |
+
+## What stands in the way
+
+- A verdict takes five steps however long they are, so a very slow loader costs far more than twice the price. Fewer steps would not tell it from a few long batches.
+- Delay that follows one group's data looks like a slow machine until one swap has shown otherwise. The swaps then come four times as far apart each time.
+- If that group is the only late one and every spare is as slow, the leader takes the delay for the data's, and waits.
+- With two groups, the first five long pauses of a run fall on the same one once in sixteen runs. That costs one needless swap.
+- A new leader has no prices until its first commit, and no evidence against any machine.

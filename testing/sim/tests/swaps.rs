@@ -1,0 +1,204 @@
+//! The rule of cost: when the leader waits for a slow machine, swaps it, or leaves its group out.
+
+use std::time::Duration;
+
+use spareline_coordinator_core::run_state::{Change, Evidence};
+use spareline_protocol::{GroupId, NeedsGroup, Step, StepPhase};
+use spareline_sim::{Shape, World};
+
+use crate::staging::{FOR_GOOD, at_step, holder};
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// Groups of one host with steps of 1 s, whose communicators take this long to connect.
+fn cluster(groups: u32, spares_per_domain: u32, connect_ms: u64) -> World {
+    let (connect_time, own_exchange) = (ms(connect_ms), true);
+    let mut shape =
+        Shape { connect_time, own_exchange, spares_per_domain, ..Shape::plain(groups, 1) };
+    (shape.spec.min_groups, shape.spec.checks.sample_share, shape.jitter) = (1, 0.0, 0.02);
+    let mut world = at_step(shape, 0, 12);
+    world.take_changes();
+    world
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct Outcome {
+    /// The phase of each verdict, and whether a spare took over.
+    verdicts: Vec<(StepPhase, bool)>,
+    other_faults: usize,
+    /// How often the groups had to connect again, and how often some had left by then.
+    changes: usize,
+    departures: usize,
+    cleared: usize,
+}
+
+fn train(world: &mut World, steps: u64) -> Outcome {
+    let (until, mut outcome) = (Step(world.committed().0 + steps), Outcome::default());
+    assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() >= until), Ok(true));
+    for change in world.take_changes() {
+        match change {
+            Change::Fault { fault, .. } => match fault.evidence {
+                Evidence::Delayed { phase, has_successor, .. } => {
+                    outcome.verdicts.push((phase, has_successor))
+                }
+                _ => outcome.other_faults += 1,
+            },
+            Change::Participants { left, .. } => {
+                outcome.changes += 1;
+                outcome.departures += usize::from(!left.is_empty());
+            }
+            Change::Cleared(_) => outcome.cleared += 1,
+            _ => {}
+        }
+    }
+    outcome
+}
+
+fn one_swap(phase: StepPhase) -> Outcome {
+    Outcome { verdicts: vec![(phase, true)], changes: 1, ..Outcome::default() }
+}
+
+/// The batches that the run commits in this time.
+fn batches_in(world: &mut World, seconds: u64) -> usize {
+    world.take_changes();
+    assert_eq!(world.run_for(Duration::from_secs(seconds)), Ok(()));
+    let batches = |it| if let Change::Committed { groups, .. } = it { groups.len() } else { 0 };
+    world.take_changes().into_iter().map(batches).sum()
+}
+
+/// A machine's delay in each step, and the steps within which it must be gone.
+type Pattern = (fn(u64) -> Duration, u64);
+
+#[test]
+fn a_slow_machine_is_swapped_in_one_change_whatever_its_phase_and_pattern() {
+    let patterns: [Pattern; 4] = [
+        (|_| ms(70), 45),
+        (|_| ms(400), 8),
+        (|step| ms(300) * u32::from(step % 10 < 3), 30),
+        (|step| ms(900) * u32::from(step % 20 == 0), 105),
+    ];
+    for phase in [StepPhase::Load, StepPhase::Pass, StepPhase::Update] {
+        for (groups, (delay, steps)) in [2, 4, 8, 16].into_iter().zip(patterns) {
+            let mut world = cluster(groups, 1, 500);
+            let node = holder(&world, "g1r0");
+            world.delay(node, phase, delay);
+            assert_eq!(train(&mut world, steps), one_swap(phase), "{groups} groups");
+            assert_ne!(holder(&world, "g1r0"), node);
+            assert_eq!(train(&mut world, 30), Outcome::default());
+        }
+    }
+}
+
+#[test]
+fn two_machines_that_are_equally_slow_are_both_swapped() {
+    let mut world = cluster(8, 1, 100);
+    let nodes = ["g1r0", "g5r0"].map(|it| holder(&world, it));
+    nodes.into_iter().for_each(|it| world.delay(it, StepPhase::Pass, |_| ms(200)));
+    let outcome = train(&mut world, 30);
+    assert_eq!((outcome.verdicts.len(), outcome.departures, outcome.cleared), (2, 0, 0));
+    assert!(["g1r0", "g5r0"].iter().all(|it| !nodes.contains(&holder(&world, it))));
+}
+
+#[test]
+fn a_swap_waits_until_the_delay_has_cost_as_much() {
+    let mut world = cluster(8, 1, 3000);
+    world.delay(holder(&world, "g1r0"), StepPhase::Pass, |_| ms(200));
+    assert_eq!(train(&mut world, 14), Outcome::default());
+    assert_eq!(train(&mut world, 10), one_swap(StepPhase::Pass));
+}
+
+#[test]
+fn a_late_group_is_waited_for_until_that_has_cost_as_much_as_its_eviction() {
+    for (connect_ms, evictions) in [(0, 1), (1000, 0)] {
+        let mut world = cluster(16, 1, connect_ms);
+        world.delay(holder(&world, "g1r0"), StepPhase::Pass, |step| {
+            ms(1500) * u32::from(step == 15)
+        });
+        assert_eq!(train(&mut world, 10).departures, evictions);
+    }
+}
+
+#[test]
+fn a_slow_connect_shortens_the_wait_so_that_a_hang_costs_under_30_s() {
+    let mut shape = Shape { own_exchange: true, connect_time: ms(12_000), ..Shape::plain(4, 1) };
+    (shape.compute_time, shape.spec.timeouts.reduce) = (ms(20_000), ms(15_000));
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 0.0);
+    let mut world = at_step(shape, 0, 8);
+    let step = world.committed();
+    world.inflict(
+        spareline_sim::Fault::Hang { node: holder(&world, "g1r0"), is_deaf: true },
+        FOR_GOOD,
+    );
+    assert_eq!(world.run_until(ms(50_000), |it| it.committed() > step), Ok(true));
+}
+
+#[test]
+fn without_a_spare_a_group_is_left_out_only_if_the_run_is_faster_so() {
+    let mut world = cluster(8, 0, 300);
+    world.delay(holder(&world, "g1r0"), StepPhase::Pass, |_| ms(100));
+    assert_eq!(train(&mut world, 100), Outcome::default());
+
+    world.delay(holder(&world, "g1r0"), StepPhase::Pass, |_| ms(600));
+    assert_eq!(train(&mut world, 10).verdicts, [(StepPhase::Pass, false)]);
+    // All eight would commit 2,950 batches, and the seven alone 4,080.
+    let batches = batches_in(&mut world, 600);
+    assert!(batches > 3700, "{batches}");
+
+    world.delay(holder(&world, "g1r0"), StepPhase::Pass, |_| ms(0));
+    train(&mut world, 700);
+    assert_eq!(world.run_state().unwrap().contributors().len(), 8);
+}
+
+#[test]
+fn a_delay_that_moves_on_before_a_change_would_pay_is_waited_for() {
+    let mut world = cluster(8, 0, 3000);
+    for group in (0..8).cycle().take(16) {
+        let node = holder(&world, &format!("g{group}r0"));
+        world.delay(node, StepPhase::Pass, |_| ms(500));
+        assert_eq!(train(&mut world, 10), Outcome::default());
+        world.delay(node, StepPhase::Pass, |_| ms(0));
+    }
+}
+
+#[test]
+fn a_verdict_is_taken_back_if_the_delay_follows_the_data() {
+    let mut world = cluster(4, 1, 100);
+    (1..400).for_each(|ahead| world.lengthen(GroupId(1), ahead, ms(250)));
+    world.host_nodes().for_each(|it| world.expect_blame(it));
+    let first = train(&mut world, 20);
+    assert_eq!((first.verdicts.len(), first.cleared), (1, 1));
+    // Each further try waits four times as long.
+    let later = train(&mut world, 350);
+    assert_eq!((later.verdicts.len(), later.cleared, later.departures), (2, 2, 0));
+    assert!(world.run_state().unwrap().assignments().hosts().all(|it| it.1.failure_count == 0));
+}
+
+#[test]
+fn a_spare_that_is_slower_still_goes_back() {
+    let mut world = cluster(4, 1, 100);
+    let first = holder(&world, "g1r0");
+    let holders = [0, 1, 2, 3].map(|it| holder(&world, &format!("g{it}r0")));
+    for spare in world.host_nodes().filter(|it| !holders.contains(it)) {
+        world.delay(spare, StepPhase::Pass, |_| ms(300));
+    }
+    world.delay(first, StepPhase::Pass, |_| ms(100));
+    assert_eq!(world.run_until(FOR_GOOD, |it| holder(it, "g1r0") != first), Ok(true));
+    let is_back = |it: &World| holder(it, "g1r0") == first;
+    assert_eq!(world.run_until(ms(60_000), is_back), Ok(true));
+}
+
+#[test]
+fn a_slow_rank_of_a_sharded_group_is_swapped_behind_a_lead() {
+    for needs_group in [None, Some(NeedsGroup::ToBuild)] {
+        let mut shape =
+            Shape { has_collectives: true, own_exchange: true, needs_group, ..Shape::plain(3, 4) };
+        (shape.spec.min_groups, shape.spec.relays) = (2, Some(true));
+        let mut world = at_step(shape, 0, 12);
+        let node = holder(&world, "g1r2");
+        world.delay(node, StepPhase::Pass, |_| ms(100));
+        assert_eq!(train(&mut world, 40).verdicts, [(StepPhase::Pass, true)]);
+        assert_ne!(holder(&world, "g1r2"), node);
+    }
+}
