@@ -149,6 +149,7 @@ test-torchtitan: extension $(TORCHTITAN)/.ready
 # Every layout, with three groups. It prints how far each is from plain torchtitan.
 test-torchtitan-full: extension $(TORCHTITAN)/.ready
 	PYTHONPATH=$(TORCHTITAN) FULL_FAULTS=1 pytest -rP --show-capture=stdout $(TORCHTITAN_TESTS)
+	PYTHONPATH=$(TORCHTITAN) FULL_FAULTS=1 testing/fakegpu/run pytest $(TORCHTITAN_TESTS) -k cuda_graphs
 
 test-megatron: extension $(MEGATRON)/.ready
 	if $(CAN_FAKE_A_GPU); then \

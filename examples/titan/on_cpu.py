@@ -15,7 +15,7 @@ from torch.nn.functional import scaled_dot_product_attention
 
 def _attention(q, k, v, *, block_mask, scale, enable_gqa, **_):
     """FlexAttention has no backward pass on CPUs."""
-    mask = create_mask(block_mask.mask_mod, 1, 1, q.shape[2], k.shape[2], device="cpu")
+    mask = create_mask(block_mask.mask_mod, 1, 1, q.shape[2], k.shape[2], device=q.device)
     return scaled_dot_product_attention(q, k, v, mask, scale=scale, enable_gqa=enable_gqa), None
 
 
@@ -44,6 +44,17 @@ def _with_out_dtype(multiply):
     return converting
 
 
+def use_plain_kernels() -> None:
+    from torchtitan.models.common.attention import attention
+
+    attention.FlexInnerAttention.compiled_flex_attn = staticmethod(_attention)
+    attention._compiled_create_block_mask = create_block_mask
+    torch.mm, torch.addmm = _with_out_dtype(torch.mm), _with_out_dtype(torch.addmm)
+    # Compiling takes longer than these small runs do, and needs a C++ compiler.
+    os.environ["TORCHDYNAMO_DISABLE"] = "1"
+    torch.compiler.set_stance("force_eager")
+
+
 def _install() -> None:
     # torchtitan takes CUDA if it finds no accelerator, and asks its device for memory statistics.
     torch.cpu.get_device_name = lambda *_: "CPU"
@@ -55,19 +66,13 @@ def _install() -> None:
         torch._utils._get_available_device_type,
         lambda: "cpu",
     )
-    from torchtitan.models.common.attention import attention
+    use_plain_kernels()
     from torchtitan.tools import utils
 
     torch._utils._get_available_device_type = find_device
     utils.get_local_device = lambda: torch.device("cpu")
-    attention.FlexInnerAttention.compiled_flex_attn = staticmethod(_attention)
-    attention._compiled_create_block_mask = create_block_mask
     FSDPModule.set_gradient_divide_factor = _set_divide_factor
     dist.all_to_all = _all_to_all
-    torch.mm, torch.addmm = _with_out_dtype(torch.mm), _with_out_dtype(torch.addmm)
-    # Compiling takes longer than these small runs do, and needs a C++ compiler.
-    os.environ["TORCHDYNAMO_DISABLE"] = "1"
-    torch.compiler.set_stance("force_eager")
 
 
 if not torch.cuda.is_available():

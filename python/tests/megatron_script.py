@@ -18,7 +18,7 @@ import torch
 import torch.distributed as dist
 from megatron.core import parallel_state
 from megatron.core.pipeline_parallel import get_forward_backward_func
-from megatron.core.tensor_parallel.random import model_parallel_cuda_manual_seed
+from megatron.core.tensor_parallel.random import initialize_rng_tracker, model_parallel_cuda_manual_seed
 from megatron.core.timers import Timers
 from megatron.core.utils import unwrap_model
 from safetensors.torch import load_file
@@ -146,12 +146,38 @@ def build_with_rarer_settings():
     return chunks, optimizer, scheduler
 
 
+def use_graphs(kind: str) -> None:
+    """The plain run has none, and so shows that they change nothing."""
+
+    def model_config(build=recipe.TransformerConfig, **settings):
+        return build(**settings | {"cuda_graph_impl": kind})
+
+    def schedule_arguments(tokens, chunks, build=recipe.schedule_arguments):
+        # Megatron copies only the tensors of a dict into a graph's inputs.
+        batches = [({"tokens": each} for each in tokens) for _ in chunks]
+        return build(tokens, chunks) | {"data_iterator": batches}
+
+    def forward_step(batches, model, step=recipe.forward_step):
+        return step(iter([next(batches)["tokens"]]), model)
+
+    def replay(graph, replay=torch.cuda.CUDAGraph.replay) -> None:
+        record("replays")
+        replay(graph)
+
+    initialize_rng_tracker(use_cudagraphable_rng=True)
+    recipe.TransformerConfig, torch.cuda.CUDAGraph.replay = model_config, replay
+    recipe.schedule_arguments, recipe.forward_step = schedule_arguments, forward_step
+
+
 if __name__ == "__main__":
+    recipe.parser.add_argument("--graphs", help="a cuda_graph_impl")
     recipe.parser.add_argument("--rarer", action="store_true")
     recipe.parser.add_argument("--split", action="store_true", help="two schedules in a step")
     recipe.parser.add_argument("--stream", action="store_true")
     out, mode, args = Path(sys.argv[1]), sys.argv[2], recipe.parser.parse_args(sys.argv[3:])
     torch.cuda.set_device(int(os.environ["LOCAL_RANK"]))
+    if args.graphs and mode == "spareline":
+        use_graphs(args.graphs)
     (spareline if mode == "spareline" else dist).init_process_group("nccl")
     chunks, optimizer, scheduler = build_with_rarer_settings() if args.rarer else recipe.build(args)
     if mode == "spareline":

@@ -22,6 +22,9 @@ from cluster import PATIENCE_S, Cluster, lines
 from megatron_script import parallel_state, recipe
 from spareline import BadInputError, Stream
 from spareline.integrations.megatron import MegatronRun, config, pretrain
+from spareline.integrations.megatron.graphs import random, seed_generators
+from spareline.parallel import replica_group
+from spareline.parallel.native_group import NativeGroup
 from spareline.state.settings import Settings
 from test_gpu_faults import OPTIONS
 
@@ -29,6 +32,11 @@ SCRIPT = Path(__file__).with_name("megatron_script.py")
 EXAMPLES = Path(recipe.__file__).parent
 IS_FULL = "FULL_FAULTS" in os.environ
 GROUPS, STEPS = 2, 10
+
+
+@pytest.fixture(autouse=True)
+def proxies(monkeypatch):
+    monkeypatch.setenv("SPARELINE_PROCESS_GROUPS", "proxy")
 
 
 def launch(cluster: Cluster, ranks: int, case: str, steps: int = STEPS, flags: str = "") -> None:
@@ -123,6 +131,28 @@ def test_a_kill_in_the_backward_pass_changes_no_weight(cluster: Cluster, ranks: 
         print(f"{early} of {len(sends)} buckets left during the pass")
         assert len({str(it["key"]) for it in sends}) == len(sends) < 2 * early
     compare(cluster, ranks, case, list(range(STEPS)))
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "--graphs=full_iteration --zero --overlap --per-token",
+        "--graphs=local --tp=2",
+        *["--graphs=full_iteration --pp=2 --split", "--graphs=local --pp=2 --tied"] * IS_FULL,
+        *["--graphs=local --zero --overlap", "--ep=2 --experts=4 --zero --overlap"] * IS_FULL,
+    ],
+)
+def test_by_default_a_kill_restarts_its_group_and_graphs_change_no_weight(
+    cluster: Cluster, monkeypatch, case: str
+):
+    monkeypatch.delenv("SPARELINE_PROCESS_GROUPS")
+    launch(cluster, 2, case, steps=2 * STEPS)
+    cluster.train(groups=GROUPS)
+    cluster.send(SIGKILL, cluster.holder(1, rank=1))
+    cluster.finish()
+    assert len(recorded(cluster, "spareline-starts")) == GROUPS * 2 + 2
+    assert "--graphs" not in case or len(recorded(cluster, "spareline-replays")) > 8 * STEPS
+    compare(cluster, 2, case, list(range(2 * STEPS)))
 
 
 @pytest.mark.skipif(not IS_FULL, reason="`make test-megatron-full` runs it")
@@ -270,7 +300,6 @@ def test_a_setting_that_cannot_be_honoured_is_refused_by_name(built, monkeypatch
         *((chunk.ddp_config, name, 2) for name in config._OF_DDP),
         *((optimizer.config, name, 2) for name in config._OF_OPTIMIZER),
         (chunk.config, "fp8_recipe", "delayed"),
-        (chunk.config, "moe_token_dispatcher_type", "flex"),
         (chunk.config, "moe_router_load_balancing_type", ["aux_loss", "global_aux_loss"]),
         (chunk.config, "finalize_model_grads_func", None),
         (optimizer.config, "optimizer", "muon"),
@@ -278,6 +307,35 @@ def test_a_setting_that_cannot_be_honoured_is_refused_by_name(built, monkeypatch
         with monkeypatch.context() as patch, pytest.raises(BadInputError, match=f"{name} is "):
             patch.setattr(owner, name, value)
             MegatronRun(chunk, optimizer)
+
+
+def test_a_fast_kernel_is_refused_only_without_native_process_groups(built, monkeypatch):
+    (chunk,), _, _ = built
+    for owner, name, value in [
+        *((chunk.config, name, 2) for name in config._NATIVE),
+        (chunk.config, "moe_token_dispatcher_type", "flex"),
+        (chunk.ddp_config, "nccl_ub", True),
+    ]:
+        with monkeypatch.context() as patch:
+            patch.setattr(owner, name, value)
+            with pytest.raises(BadInputError, match=f"{name} needs native"):
+                config.check_model([chunk])
+            patch.setattr(replica_group, "_current", Mock(NativeGroup))
+            config.check_model([chunk])
+
+
+def test_a_graph_draws_from_generators_that_are_seeded_for_each_batch(built):
+    random.initialize_rng_tracker(use_cudagraphable_rng=True, force_reset=True)
+    seed_generators(1)
+    with torch.cuda.graph(graph := torch.cuda.CUDAGraph()), random.get_cuda_rng_tracker().fork():
+        noise = torch.rand(4, device="cuda")
+    draws = []
+    for seed in 2, 3, 2:
+        seed_generators(seed)
+        graph.replay()
+        draws.append(noise.tolist())
+    random.initialize_rng_tracker(force_reset=True)
+    assert draws[0] == draws[2] != draws[1]
 
 
 @pytest.mark.parametrize(

@@ -14,6 +14,7 @@ from collections import defaultdict
 from contextlib import closing
 from dataclasses import dataclass, fields, replace
 from functools import reduce, wraps
+from importlib.util import find_spec
 from pathlib import Path
 from signal import SIGKILL
 from types import SimpleNamespace
@@ -35,6 +36,7 @@ from spareline.integrations.torchtitan.experts import _hooks_of
 from spareline.integrations.torchtitan.reporting import Reporter
 from spareline.parallel import replica_group
 from spareline.training.joining import RunShape
+from test_gpu_faults import OPTIONS
 from test_plan import lose_every_checkpoint
 
 # isort: split
@@ -329,6 +331,25 @@ def deepseek() -> Trainer.Config:
     return titan_script.recipe(Path("/unused"), "deepseek", "fsdp", ["pretrained"])
 
 
+@pytest.mark.skipif(not find_spec("fakegpu"), reason="this needs testing/fakegpu/run")
+@pytest.mark.parametrize(
+    "case", ["llama fsdp validate", *only_in_full("llama fsdp accumulate", "llama pp validate")]
+)
+def test_its_cuda_graphs_stay_on_and_a_kill_restarts_the_group(cluster: Cluster, case: str):
+    case = f"{case} graphs pretrained faults"
+    torchrun(cluster, 1, f"{case} --seed-checkpoint")
+    launch(cluster, case, spares=1, flags=f"--coordinators 1 {OPTIONS}")
+    cluster.train(groups=GROUPS, steps=7)
+    cluster.send(SIGKILL, cluster.holder(0, rank=0))
+    cluster.train(groups=GROUPS - 1, steps=1)
+    cluster.train(groups=GROUPS)
+    (cluster.out / "finish").touch()
+    cluster.finish()
+    assert len(list(cluster.out.glob("captured-*"))) == 2 * GROUPS + 2
+    names = [LOSS, "grad_norm", "validation_metrics/loss"]
+    assert all(error < 1e-4 for error in differences(cluster, case, names).values())
+
+
 @pytest.mark.parametrize(
     ("setting", "value"),
     [
@@ -340,11 +361,9 @@ def deepseek() -> Trainer.Config:
         ("comm.backend", "fake"),
         ("create_seed_checkpoint", True),
         ("dataloader.repeat", False),
-        ("dist_moe_runtime", object()),
         ("optim.ema", EMA.Config(decays=[0.9])),
         ("optim.max_norm", 0),
         ("parallelism.data_parallel_replicate_degree", 5),
-        ("parallelism.fsdp_symm_mem_scope", "all"),
         ("sdc_replayer", SDCReplayer.Config()),
         ("training.enable_cpu_offload", True),
         ("training.num_tokens_per_train_step", 1025),
@@ -356,6 +375,29 @@ def test_a_setting_that_is_not_supported_is_refused_by_name(setting: str, value:
     with pytest.raises(BadInputError, match=setting):
         settings.check(config)
         settings.for_one_group(config, GROUPS, run_seed=0)
+
+
+def test_a_recipe_with_a_fast_kernel_gets_native_process_groups(monkeypatch):
+    assert settings.process_groups(deepseek()) is None
+    overlap = AsyncTensorParallelTransform(
+        enable_sequence_parallel=True, disable_inplace_wgrad_accum=True
+    )
+    with_tp = titan_script.recipe(Path("/unused"), "llama", "tp", [])
+    configs = {"AsyncColumnParallelLinear": apply_transforms(with_tp, [overlap])}
+    for setting, value in [
+        ("dist_moe_runtime", object()),
+        ("parallelism.fsdp_symm_mem_scope", "all"),
+        ("training.disable_cuda_graphs", False),
+    ]:
+        configs[setting], (*path, name) = deepseek(), setting.split(".")
+        setattr(reduce(getattr, path, configs[setting]), name, value)
+    monkeypatch.setattr(settings, "cuda_graphs_supported", lambda: True)
+    for setting, config in configs.items():
+        settings.check(config)
+        assert settings.process_groups(config) == "native"
+        with monkeypatch.context() as patch, pytest.raises(BadInputError, match=setting):
+            patch.setenv("SPARELINE_PROCESS_GROUPS", "proxy")
+            settings.process_groups(config)
 
 
 def test_code_that_would_be_bypassed_or_see_only_one_group_is_refused_by_name():
@@ -374,18 +416,6 @@ def test_code_that_would_be_bypassed_or_see_only_one_group_is_refused_by_name():
     router = config.model.layers[1].feed_forward.router
     router.aux_loss = BatchWiseLoadBalanceLoss.Config(coeff=1e-3, num_experts=8)
     with pytest.raises(BadInputError, match=r"BatchWiseLoadBalanceLoss at model\.layers\.1"):
-        settings.check(config)
-
-    config = titan_script.recipe(Path("/unused"), "llama", "tp", [])
-    config = apply_transforms(
-        config,
-        [
-            AsyncTensorParallelTransform(
-                enable_sequence_parallel=True, disable_inplace_wgrad_accum=True
-            )
-        ],
-    )
-    with pytest.raises(BadInputError, match="AsyncColumnParallelLinear"):
         settings.check(config)
 
     optimizer = torch.optim.SGD([torch.zeros(1)])

@@ -11,10 +11,11 @@ import os
 import sys
 import time
 from dataclasses import dataclass, replace
+from importlib.util import find_spec
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "examples" / "titan"))
-import on_cpu  # noqa: F401
+import on_cpu
 
 # isort: split
 import recipes
@@ -28,6 +29,7 @@ from torchtitan.components.optim import DistMuon
 from torchtitan.components.validator import Validator
 from torchtitan.config.parallelism import ParallelismConfig
 from torchtitan.config.transform import ContextParallelTransform, apply_transforms
+from torchtitan.distributed.cuda_graph import cuda_graph_manager
 from torchtitan.distributed.flex_shard import BucketConfig, ComputeLayout, Owned
 from torchtitan.models.common.attention import cp_attention, cp_mla, mla
 from torchtitan.models.common.attention.attention import FlexInnerAttention
@@ -36,6 +38,9 @@ from torchtitan.observability.logging import init_logger
 from torchtitan.trainer import Trainer
 
 import strikes
+
+if find_spec("fakegpu"):
+    on_cpu.use_plain_kernels()
 
 GROUPS = 3 if "FULL_FAULTS" in os.environ else 2
 STEPS = 12
@@ -113,6 +118,9 @@ def recipe(out: Path, model: str, layout: str, features: list[str]) -> Trainer.C
             bucket_configs=[BucketConfig(name="wo", patterns=tuple(matrices))],
         )
         config.optim.optimizer.optimizers.insert(0, muon)
+    if "graphs" in features and "--plain" not in features:
+        config.training.disable_cuda_graphs = False
+        config.training.cuda_graph_per_microbatch_group = "accumulate" in features
     if "profile" in features:
         config.profiler = replace(config.profiler, enable_profiling=True, profile_freq=5)
     if "cp" in names:
@@ -201,6 +209,9 @@ def run_with_spareline(config: Trainer.Config, out: Path, per_group: bool) -> No
                 time.sleep(1)
             if (out / "finish").exists():
                 self.run.stop()
+            if wrappers := not self.run.is_warmup_pass and cuda_graph_manager._wrappers:
+                assert all(it._graph for it in wrappers), "no step must wait for a capture"
+                (out / f"captured-{os.getpid()}").touch()
             super().compute_step(data)
             if self.run.is_main and self._progress["step"] == config.training.steps:
                 with self.run.evaluating():

@@ -36,6 +36,8 @@ _log = logging.getLogger(__name__)
 
 
 class NativeGroup(ReplicaGroup):
+    takes_new_ranks = False
+
     def __init__(
         self,
         connection: Connection,

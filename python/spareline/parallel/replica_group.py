@@ -53,6 +53,9 @@ class _Phase(Enum):
 class ReplicaGroup:
     """Its script's process groups are proxies. In a `NativeGroup` they are PyTorch's own."""
 
+    #: Whether this process may go on after a broken pass, or beside a process that is new.
+    takes_new_ranks = True
+
     def __init__(
         self,
         connection: Connection,

@@ -208,9 +208,11 @@ class Sharding:
         if self._warmup_attempts[identify(members.peers)] > _WARMUP_ATTEMPTS_MAX:
             raise RestartRequired("the group's old and new processes cannot finish a pass together")
         self._needs_warmup = True
-        for saved in self._before_first_pass:
-            saved.reset()
-        self._state.masters.aborted()
+        # Otherwise no rank is new, and a CUDA graph may hold the buffers that a reset would drop.
+        if self.group.takes_new_ranks:
+            for saved in self._before_first_pass:
+                saved.reset()
+            self._state.masters.aborted()
         return True
 
     def end_warmup(self) -> None:

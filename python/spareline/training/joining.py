@@ -1,6 +1,7 @@
 """How a rank of a sharded model joins the run, before its script builds the model."""
 
 import os
+import sys
 import time
 from datetime import timedelta
 from functools import partial
@@ -55,7 +56,8 @@ def init_process_group(
             has used one, and else that of `LOCAL_RANK`.
         process_groups: With "proxy", the other ranks keep their processes when one is lost. With
             "native", the script gets PyTorch's own process groups, and all processes of a broken
-            group start again. By default it is `SPARELINE_PROCESS_GROUPS`, or else "proxy".
+            group start again. By default it is `SPARELINE_PROCESS_GROUPS`, or else "native" for
+            a script that has imported Megatron, and "proxy" for any other.
 
     Returns:
         The size and the seed of the run, as for dividing a global batch among the groups.
@@ -68,7 +70,7 @@ def init_process_group(
             "torch.distributed is already initialized",
             "call spareline.init_process_group() once, in place of PyTorch's own",
         )
-    kind = _kind_of_group(process_groups or setting("PROCESS_GROUPS") or "proxy")
+    kind = _kind_of_group(process_groups or setting("PROCESS_GROUPS") or _default_kind())
     device = torch.device("cuda", device_id) if isinstance(device_id, int) else device_id
     if device is not None and device.type == "cuda":
         torch.cuda.set_device(device)
@@ -99,6 +101,25 @@ def init_process_group(
     objects.authenticate(group)
     group.init_default_group(backend, timeout)
     return RunShape(slot.groups, slot.ranks, slot.seed)
+
+
+def native_groups_for(feature: str) -> ProcessGroups:
+    """For a trainer whose recipe has this feature, which no proxy can serve."""
+    group = replica_group.current()
+    if group is None and setting("PROCESS_GROUPS") != "proxy" or isinstance(group, NativeGroup):
+        return "native"
+    raise refusal(
+        f"{feature} needs native process groups, because it keeps a communicator or the memory of "
+        "other ranks",
+        'leave SPARELINE_PROCESS_GROUPS unset, or pass process_groups="native" to '
+        "spareline.init_process_group()",
+    )
+
+
+def _default_kind() -> ProcessGroups:
+    """Megatron's settings come later than its process groups, and most large ones need these."""
+    has_megatron = "megatron.core" in sys.modules
+    return "native" if has_megatron and torch_compat.HAS_NATIVE_GROUPS else "proxy"
 
 
 def _kind_of_group(process_groups: str) -> type[ReplicaGroup]:

@@ -7,7 +7,7 @@ use std::{
     sync::Mutex,
 };
 
-use spareline_protocol::{Step, Timeouts};
+use spareline_protocol::{NeedsGroup, Step, Timeouts};
 
 use crate::{
     record::verdict::{Breach, Counts, Rule},
@@ -35,6 +35,9 @@ const REPLAYED_ONE_IN: u64 = 16;
 /// The runs of these seeds count epochs, and so must make up the batches that their groups miss.
 pub const SEEDS_WITH_EPOCHS: Range<u64> = 7_000_000_000_000..8_000_000_000_000;
 
+/// The runs of these seeds have native process groups, if their groups have several ranks.
+pub const SEEDS_WITH_NATIVE_GROUPS: Range<u64> = 6_800_000_000_000..6_900_000_000_000;
+
 /// The runs of these seeds have a store, and end with a pre-emption under faults.
 pub const SEEDS_WITH_PREEMPTION: Range<u64> = 6_900_000_000_000..7_000_000_000_000;
 
@@ -57,6 +60,12 @@ fn play(seed: u64, wall_clocks: u64, detail: Detail) -> (Result<Counts, Failure>
     let mut shape = Shape::draw(&mut rng);
     if SEEDS_WITH_EPOCHS.contains(&seed) {
         (shape.counts_epochs, shape.last_step) = (true, Some(Step(5 + seed % 90)));
+    }
+    if SEEDS_WITH_NATIVE_GROUPS.contains(&seed) && shape.spec.hosts_per_group > 1 {
+        (shape.has_collectives, shape.has_native_groups) = (true, true);
+        if !shape.update_needs_group() {
+            shape.needs_group = Some(NeedsGroup::ToBuild);
+        }
     }
     let is_preempted = SEEDS_WITH_PREEMPTION.contains(&seed);
     if is_preempted {

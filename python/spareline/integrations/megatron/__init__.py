@@ -6,6 +6,7 @@
 - `weights` gives the run the optimizer's masters, and fills Megatron's own weights from them.
 - `places` says where each of those lies in the whole model.
 - `buckets` lets the gradients leave during the backward pass.
+- `graphs` has the CUDA graphs captured once the warm-up's checks have ended.
 - `experts` moves the routers' biases by the loads of all groups.
 """
 

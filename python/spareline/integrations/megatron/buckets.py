@@ -16,14 +16,15 @@ class EarlyBuckets:
     with one hardware queue, anything behind it.
     """
 
-    def __init__(self, weights: Weights) -> None:
+    def __init__(self, weights: Weights, *, is_on: bool) -> None:
+        """Nothing can leave during a pass that is one CUDA graph."""
         self._masters = weights.masters
         #: The latest group of buckets whose reduction has begun, and this rank's masters in it.
         self._pending: tuple[Any, Sequence[Tensor]] | None = None
         #: Whether a step has had several passes, so that a bucket may not be final after one.
         self.are_added_to = False
         for group in weights.bucket_groups:
-            if group.ddp_config.overlap_grad_reduce:
+            if is_on and group.ddp_config.overlap_grad_reduce:
                 final = filter(_is_final, (it for each in group.buckets for it in each.params_list))
                 own = [weights.master_of[it] for it in final if it in weights.master_of]
                 group.start_grad_sync = partial(self._start, group.start_grad_sync, group, own)

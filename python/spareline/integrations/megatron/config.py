@@ -8,34 +8,34 @@ from megatron.core.optimizer import ChainedOptimizer, MegatronOptimizer
 
 from spareline.data.microbatches import OR_CONSTANT
 from spareline.errors import refusal
+from spareline.training.joining import native_groups_for
 
-_OWN_NETWORK = "it communicates outside torch.distributed, and could not reconnect after a fault"
 _LOSS_SCALE = "a loss scale would follow one group's gradients; train in bfloat16"
 _QUANTIZED = "quantized weights cannot be filled from their masters without a collective"
-_GRAPHS = "a CUDA graph would keep using the communicators from before a fault"
+_OVERFLOW = "only Megatron's own loop repeats a pass whose tokens did not fit"
 _ONE_GROUP = "it would see only one group's tokens"
 _ONE_NORM = "the run clips all gradients by one norm"
 _ALONE = "a rank must be able to update without the others"
 
 _OVER_THE_GLOBAL_BATCH = ("global_aux_loss", "quantile_balancing")
 
+# Unless these have their defaults, they need native process groups.
+_NATIVE = "cuda_graph_impl", "tp_comm_overlap", "symmetric_ar_type", "use_ring_exchange_p2p"
+
 # These must have their defaults.
 _OF_MODEL = {
     "fp16": _LOSS_SCALE,
     "fp8_param": _QUANTIZED,
     "fp4_param": _QUANTIZED,
-    "cuda_graph_impl": _GRAPHS,
-    "tp_comm_overlap": _OWN_NETWORK,
-    "symmetric_ar_type": _OWN_NETWORK,
-    "use_ring_exchange_p2p": _OWN_NETWORK,
-    "moe_megakernel_backend": _OWN_NETWORK,
+    "moe_expert_rank_capacity_factor": _OVERFLOW,
+    "moe_paged_stash": _OVERFLOW,
+    "moe_megakernel_backend": "Spareline does not know where that kernel keeps its weights",
     "gtp_weight_remat_size": "its prefetches cannot be reset after a fault",
     "expert_gtp_weight_remat_size": "its prefetches cannot be reset after a fault",
     "qk_clip": _ONE_GROUP,
     "mtp_detach_heads": _ONE_NORM,
 }
 _OF_DDP = {
-    "nccl_ub": _OWN_NETWORK,
     "fp8_param_gather": _QUANTIZED,
     "fp4_param_gather": _QUANTIZED,
     "grad_buffer_offload": "the gradients must stay in their memory",
@@ -44,7 +44,6 @@ _OF_OPTIMIZER = {
     "fp16": _LOSS_SCALE,
     "loss_scale": _LOSS_SCALE,
     "optimizer_cpu_offload": "that optimizer keeps its state where it would not be saved",
-    "optimizer_cuda_graph": "a resync gives the optimizer's state new memory",
     "use_precision_aware_optimizer": "that optimizer reads no `grad`, and has masters of its own",
     "use_layer_wise_distributed_optimizer": _ALONE,
     "overlap_param_gather_with_optimizer_step": _ALONE,
@@ -65,8 +64,7 @@ def check_model(chunks: Sequence[Any]) -> None:
         config = chunk.config
         _check(config, _OF_MODEL)
         _check(chunk.ddp_config, _OF_DDP)
-        if config.moe_token_dispatcher_type == "flex":
-            _refuse(config, "moe_token_dispatcher_type", _OWN_NETWORK)
+        _check_process_groups(config, chunk.ddp_config)
         if config.fp8 and config.fp8_recipe == "delayed":
             _refuse(config, "fp8_recipe", "its history of scales would not be saved")
         if any(it in config.moe_router_load_balancing_type for it in _OVER_THE_GLOBAL_BATCH):
@@ -94,6 +92,8 @@ def check_balanced(config: Any, together: int) -> None:
     for name in "hidden_dropout", "attention_dropout", "moe_input_jitter_eps":
         if getattr(config, name):
             refuse(name, "whose random numbers would depend on which groups are out", "turn it off")
+    if config.cuda_graph_impl != "none":
+        refuse("cuda_graph_impl", "whose graphs are for one number of them", "turn it off")
     size = config.microbatch_group_size_per_vp_stage
     if config.virtual_pipeline_model_parallel_size and together % size:
         refuse(
@@ -123,6 +123,13 @@ def checked_optimizers(optimizer: Any) -> list[Any]:
         if each.config.clip_grad != chained[0].config.clip_grad:
             _refuse(each.config, "clip_grad", "another optimizer of the chain has another")
     return chained
+
+
+def _check_process_groups(config: Any, ddp_config: Any) -> None:
+    names = [it for it in _NATIVE if getattr(config, it) != getattr(type(config), it)]
+    names += ["moe_token_dispatcher_type"] * (config.moe_token_dispatcher_type == "flex")
+    for name in names + ["nccl_ub"] * ddp_config.nccl_ub:
+        native_groups_for(name)
 
 
 def _check(config: Any, reasons: Mapping[str, str]) -> None:

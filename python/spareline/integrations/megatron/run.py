@@ -8,8 +8,6 @@ from typing import Any, NoReturn
 
 import torch
 from megatron.core import parallel_state
-from megatron.core.pipeline_parallel import get_forward_backward_func
-from megatron.core.tensor_parallel.random import model_parallel_cuda_manual_seed
 from torch import Tensor, nn
 
 from spareline import Commit, Run, Stream
@@ -20,6 +18,7 @@ from spareline.integrations.megatron.buckets import EarlyBuckets
 from spareline.integrations.megatron.config import check_balanced, check_model, checked_optimizers
 from spareline.integrations.megatron.experts import ExpertBiases, reset_shared_experts
 from spareline.integrations.megatron.pretrain import check_options, check_samples_left, loaded_start
+from spareline.integrations.megatron.graphs import Graphs, seed_generators
 from spareline.integrations.megatron.weights import Weights
 from spareline.parallel import replica_group
 from spareline.state.schedules import Seekable
@@ -77,7 +76,10 @@ class MegatronRun(Run):
             )
         self._experts = experts = ExpertBiases(self._chunks)
         self._weights = Weights(self._chunks, optimizers)
-        self._buckets = EarlyBuckets(self._weights)
+        self._graphs = Graphs(self._chunks, lambda: self.may_capture)
+        self._buckets = EarlyBuckets(self._weights, is_on=self._graphs.kind != "full_iteration")
+        #: What the latest schedule has counted. Each replay of its graph writes to these tensors.
+        self._of_schedule: tuple[Tensor | None, dict[str, Tensor]] = None, {}
         #: How often the gradients had been written to when that was last allowed.
         self._writes: list[int] = []
         #: This rank's part of the state.
@@ -130,15 +132,13 @@ class MegatronRun(Run):
         gradients, earlier = self._weights.link.gradients.values(), list[Tensor]()
 
         def finalize_in_group(model: Any, tokens: Tensor | None = None, **others: Any) -> None:
-            self._count(tokens, self._experts.take_loads())
+            self._of_schedule = tokens, self._experts.take_loads()
             finalize(model, None, **others)
-            for gradient, so_far in zip(gradients, earlier, strict=False):
-                gradient.add_(so_far)
-            self._writes = self._weights.gradient_writes()
 
         if not forward_only:
+            self._graphs.before_training_pass(arguments)
             if self._counted is None:
-                model_parallel_cuda_manual_seed(torch.initial_seed() % _SEEDS)
+                seed_generators(torch.initial_seed() % _SEEDS)
             else:
                 self._refuse_edits()
                 # Left in the buffers, they would be summed over the ranks a second time.
@@ -151,8 +151,7 @@ class MegatronRun(Run):
         self._weights.gather(may_overlap=not forward_only)
         config.finalize_model_grads_func = finalize_in_group
         try:
-            schedule = get_forward_backward_func()
-            return schedule(model=self._chunks, forward_only=forward_only, **arguments)
+            reports = self._graphs.run_schedule(forward_only=forward_only, **arguments)
         except BaseException as error:
             # A schedule enters `no_sync` by hand, which would otherwise end in some later pass.
             traceback.clear_frames(error.__traceback__)
@@ -160,8 +159,16 @@ class MegatronRun(Run):
             raise
         finally:
             config.finalize_model_grads_func = finalize
+        if not forward_only:
+            self._count(*self._of_schedule)
+            for gradient, so_far in zip(gradients, earlier, strict=False):
+                gradient.add_(so_far)
+            self._writes = self._weights.gradient_writes()
+        return reports
 
     def _count(self, tokens: Tensor | None, loads: dict[str, Tensor]) -> None:
+        tokens = None if tokens is None else tokens.clone()
+        loads = {name: each.clone() for name, each in loads.items()}
         if self._counted is not None:
             so_far, earlier_loads = self._counted
             tokens = None if tokens is None or so_far is None else so_far + tokens

@@ -8,6 +8,7 @@ from torchtitan.components import data
 from torchtitan.components.checkpointer import CheckpointManager
 from torchtitan.components.data.collators import TextCollator
 from torchtitan.components.data.text_datasets import TextProcessor
+from torchtitan.distributed.cuda_graph import cuda_graphs_supported
 from torchtitan.models.common.aux_loss import AuxLoss
 from torchtitan.models.common.linear.async_linear import (
     AsyncColumnParallelLinear,
@@ -21,16 +22,17 @@ from torchtitan.models.common.moe.token_dispatcher import (
 from torchtitan.trainer import Trainer
 
 from spareline.errors import refusal
+from spareline.training.joining import ProcessGroups, native_groups_for
 
-_CANNOT_RECONNECT = "its connections cannot be made again when a rank is replaced"
-_USE_ALL_TO_ALL = "use AllToAllTokenDispatcher"
-_NO_ASYNC_TP = "leave out AsyncTensorParallelTransform"
+#: These keep a communicator, or the memory of other ranks.
+_NATIVE_MODULES: list[Any] = [
+    DeepEPTokenDispatcher,
+    HybridEPTokenDispatcher,
+    AsyncColumnParallelLinear,
+    AsyncRowParallelLinear,
+]
 #: Parts of a model that are refused, with the reason and the remedy.
 _REFUSED_MODULES: list[tuple[Any, str, str]] = [
-    (DeepEPTokenDispatcher, _CANNOT_RECONNECT, _USE_ALL_TO_ALL),
-    (HybridEPTokenDispatcher, _CANNOT_RECONNECT, _USE_ALL_TO_ALL),
-    (AsyncColumnParallelLinear, _CANNOT_RECONNECT, _NO_ASYNC_TP),
-    (AsyncRowParallelLinear, _CANNOT_RECONNECT, _NO_ASYNC_TP),
     (
         BatchWiseLoadBalanceLoss,
         "it needs the expert loads of all groups during the forward pass",
@@ -50,6 +52,11 @@ def check(config: Trainer.Config) -> None:
     """Refuses a recipe that would train differently under Spareline, before the host joins."""
     for setting, reason, remedy in _unsupported(config):
         raise refusal(f"{setting} is not supported, because {reason}", remedy)
+
+
+def process_groups(config: Trainer.Config) -> ProcessGroups | None:
+    """`None` if the recipe can do with either kind."""
+    return next(map(native_groups_for, _needs_native_groups(config)), None)
 
 
 def check_objectives(config: Trainer.Config) -> None:
@@ -116,10 +123,9 @@ def for_one_group(config: Trainer.Config, groups: int, run_seed: int) -> None:
         # torchtitan would draw a seed in each group, and the groups would build different models.
         config.debug.seed = run_seed
 
-    if not training.disable_cuda_graphs:
-        _log.warning("CUDA graphs are off, because they would replay a lost rank's connections")
-    training.disable_cuda_graphs = True
-    training.cuda_graph_per_microbatch_group = config.optim.enable_cuda_graph = False
+    if config.optim.enable_cuda_graph:
+        _log.warning("optim.enable_cuda_graph has no effect, because Spareline runs the update")
+        config.optim.enable_cuda_graph = False
 
     if (checkpointer := config.checkpointer) is not None:
         if not checkpointer.load_only:
@@ -130,6 +136,18 @@ def for_one_group(config: Trainer.Config, groups: int, run_seed: int) -> None:
         checkpointer.keep_latest_k, checkpointer.async_mode = 0, "disabled"
 
 
+def _needs_native_groups(config: Trainer.Config) -> Iterator[str]:
+    for module in _NATIVE_MODULES:
+        for name, *_ in config.model.traverse(module.Config):
+            yield f"the {module.__name__} at model.{name}"
+    if config.parallelism.fsdp_symm_mem_scope is not None:
+        yield "parallelism.fsdp_symm_mem_scope"
+    if config.dist_moe_runtime is not None:
+        yield "dist_moe_runtime"
+    if not config.training.disable_cuda_graphs and cuda_graphs_supported():
+        yield "training.disable_cuda_graphs=False"
+
+
 def _unsupported(config: Trainer.Config) -> Iterator[tuple[str, str, str]]:
     yield from _unsupported_in_update(config.optim)
     if config.checkpointer is not None:
@@ -137,10 +155,6 @@ def _unsupported(config: Trainer.Config) -> Iterator[tuple[str, str, str]]:
     for module, reason, remedy in _REFUSED_MODULES:
         for name, *_ in config.model.traverse(module.Config):
             yield f"the {module.__name__} at model.{name}", reason, remedy
-    if config.parallelism.fsdp_symm_mem_scope is not None:
-        yield "parallelism.fsdp_symm_mem_scope", _CANNOT_RECONNECT, "set it to None"
-    if config.dist_moe_runtime is not None:
-        yield "dist_moe_runtime", _CANNOT_RECONNECT, _USE_ALL_TO_ALL
     if config.training.enable_cpu_offload:
         yield (
             "training.enable_cpu_offload",

@@ -32,6 +32,7 @@ from spareline.integrations.torchtitan import config as settings
 from spareline.integrations.torchtitan.data import GroupLoaders, Load, StepData
 from spareline.integrations.torchtitan.experts import LoadBalancing, aux_loss_metrics
 from spareline.integrations.torchtitan.export import Export
+from spareline.integrations.torchtitan.graphs import Graphs
 from spareline.integrations.torchtitan.reporting import Reporter, without_writers
 from spareline.integrations.torchtitan.schedule import Schedule
 from spareline.parallel import replica_group
@@ -85,7 +86,8 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         # torchtitan sets these only if it initializes torch.distributed itself.
         dist.config.pipeline_per_edge_p2p = recipe.parallelism.pipeline_parallel_degree > 1
         torch.autograd.set_multithreading_enabled(False)
-        shape = init_process_group(device_id=utils.get_local_device())
+        kind = settings.process_groups(recipe)
+        shape = init_process_group(device_id=utils.get_local_device(), process_groups=kind)
         if recipe.start_structured_logger:
             structured_logger.init_structured_logger(
                 "training", recipe.dump_folder, enable=recipe.debug.enable_structured_logging
@@ -135,6 +137,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
                 start_batch=0,
             )
             self.run.adapter.sums_gradients()
+            self._graphs = Graphs(self, self.run)
             is_logging_rank = self._is_first_of_stage and engine.pp_has_last_stage
             self._reporter = Reporter(self, self.run, self._recipe, is_logging_rank=is_logging_rank)
             stream = self.dataloader.stream(
@@ -155,6 +158,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             gc.collect()
         self._count_steps(run.current_step - 1)
         structured_logger.set_step(run.current_step)
+        self._graphs.before_pass()
         self._reporter.begin_step(self._rank_tokens, self.dataloader.take_loading_times())
 
         loss, tokens, stats = self._forward_backward(data)

@@ -31,6 +31,16 @@ def validate(trainer: Trainer, run: Run, step: int, groups: int) -> None:
             _validate_shards(trainer, step, range(rank, groups * ranks, ranks), groups * ranks)
 
 
+def validate_briefly(trainer: Trainer) -> None:
+    """One batch, whose loss is not logged."""
+    validator = trainer.validator
+    with (
+        replaced(validator, "config", replace(validator.config, steps=1)),
+        replaced(trainer.metrics_processor, "log_validation", lambda **_: None),
+    ):
+        validator.validate(trainer.engine.model_parts, 0)
+
+
 def _share(trainer: Trainer, step: int, index: int, count: int) -> dict[str, float]:
     """The validator gives the mean loss of the group, and each rank weighs that by its tokens."""
     logged: dict[str, float] = {}
