@@ -3,6 +3,7 @@
 graphs_script.py WAY...     `build` has the ways, and the mistakes
 """
 
+import os
 import sys
 from collections.abc import Callable, Collection
 from functools import partial
@@ -100,7 +101,8 @@ def build(ways: Collection[str]) -> tuple[spareline.Run, Callable[[Tensor], None
 
 
 if __name__ == "__main__":
+    torch.cuda.set_device(int(os.environ["LOCAL_RANK"]))
     if "fsdp" in sys.argv:
-        spareline.init_process_group("nccl", device_id=0, process_groups="native")
+        spareline.init_process_group("nccl", process_groups="native")
     run, train_step = build(sys.argv[1:])
     run.train(train_step, load, steps=1_000_000)

@@ -138,7 +138,8 @@ def test_a_kill_in_the_backward_pass_changes_no_weight(cluster: Cluster, ranks: 
     [
         "--graphs=full_iteration --zero --overlap --per-token",
         "--graphs=local --tp=2",
-        *["--graphs=full_iteration --pp=2 --split", "--graphs=local --pp=2 --tied"] * IS_FULL,
+        *["--graphs=full_iteration --pp=2 --per-token --split"] * IS_FULL,
+        *["--graphs=local --pp=2 --tied"] * IS_FULL,
         *["--graphs=local --zero --overlap", "--ep=2 --experts=4 --zero --overlap"] * IS_FULL,
     ],
 )

@@ -12,8 +12,8 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 import pytest
 import torch
 
+import libraries_script
 import native_script
-import raw_communicator_script
 import shared_context_script
 from cluster import PATIENCE_S, Cluster, Machines
 from spareline import BatchId, torch_compat
@@ -140,16 +140,31 @@ def test_other_layouts_train_through_a_kill_and_a_drain(cluster, layout, ranks, 
 
 
 @ON_FAKE_GPU
-def test_a_library_may_keep_the_raw_communicator_of_a_gpu(cluster: Cluster):
-    options = f"--groups 2 --hosts-per-group 2 --spares 1 --coordinators 1 {OPTIONS}"
-    cluster.launch(f"{options} --set global_batch=constant", raw_communicator_script.__file__)
+@pytest.mark.parametrize("library", ["memory", "communicator"])
+def test_a_library_may_reach_the_other_gpu_by_itself(cluster: Cluster, library: str, monkeypatch):
+    monkeypatch.setenv("FAKEGPU_QUEUES", "0")
+    options = f"--groups 2 --hosts-per-group 2 --spares 2 --coordinators 1 {OPTIONS}"
+    script = libraries_script.__file__, cluster.out, library
+    cluster.launch(f"{options} --set global_batch=constant", *script)
     cluster.train(groups=2)
-    with restarting(cluster, 1, 1) as (_, pid):
-        os.kill(pid, SIGKILL)
+    # If both ranks looked alike, the leader's guess could be right for only one of the hangs.
+    faults = [("hang", 0, 0), ("hang", 1, 1)]
+    if library == "communicator":  # Its gradients travel over Gloo.
+        faults = [(SIGKILL, 1, 1), ("exchange-hang", 0, 0)]
+    if IS_FULL:
+        faults += [(SIGKILL, 1, 0), ("hang", 0, 1), ("gpu-hang", 1, 0), (SIGSTOP, 0, 0)]
+        faults += [("hang", 1, 0), ("gpu-hang", 0, 1)]
+    for fault, group, rank in faults:
+        with restarting(cluster, group, rank) as (_, pid):
+            (cluster.out / f"{fault}-{pid}").touch() if isinstance(fault, str) else os.kill(
+                pid, fault
+            )
+        if fault == SIGSTOP:
+            os.kill(pid, SIGCONT)
     cluster.stop()
-    weight = raw_communicator_script.whole_weight().requires_grad_()
+    weight = libraries_script.whole_weight().requires_grad_()
     for step in range(len(cluster.log())):
-        batches = [raw_communicator_script.load(BatchId(it, step, 0, 2, 1, 0)) for it in (0, 1)]
+        batches = [libraries_script.load(BatchId(it, step, 0, 2, 1, 0)) for it in (0, 1)]
         loss = (torch.cat(batches) @ weight.T - 1).square().mean()
         weight.data -= 0.001 * torch.autograd.grad(loss, weight)[0]
     torch.testing.assert_close(cluster.export()["weight"], weight.data)

@@ -364,6 +364,9 @@ class Rounds:
             self._drain(former)
             if self._device.type == "cuda":
                 self._worker.join()
+                if not former.lane.is_on_stream:
+                    # Over Gloo nothing else tells a hung GPU from one that waits for its peers.
+                    self._settings.buffer.stream.synchronize()
         return round
 
     def _drain(self, round: Round) -> None:

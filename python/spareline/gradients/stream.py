@@ -41,6 +41,10 @@ class SideStream:
         event: torch.cuda.Event = self._stream.record_event(torch.cuda.Event(blocking=is_blocking))
         return event
 
+    def synchronize(self) -> None:
+        if self._stream is not None:
+            self._stream.synchronize()
+
     def wait_for(self, event: Event) -> None:
         if self._stream is not None and event is not None:
             self._stream.wait_event(event)

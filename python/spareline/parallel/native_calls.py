@@ -44,7 +44,7 @@ class NativeCalls:
         self._router, self._check_call = router, check_call
         #: The ranks' balances add up to zero if each call of one has been matched by the others.
         self.balance = 0
-        self.waits = NativeWaits(host, router.gpu)
+        self.waits = NativeWaits(host, router.gpu, lambda: router.is_in_task)
         #: Where the stream was when the open batch began.
         self._batch_mark: Mark = None
         self._is_launching = self._is_in_batch = False

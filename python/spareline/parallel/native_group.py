@@ -45,13 +45,22 @@ class NativeGroup(ReplicaGroup):
         backends: Backends,
         device: torch.device | None,
     ) -> None:
-        if device is None and backends.uses_nccl:
-            torch.cuda.set_device(device := _default_gpu())
         super().__init__(connection, slot, backends, device)
         self.setup.may_replay = slot.ranks == 1
         self.router.reads.leave_script_alone()
         self._calls = NativeCalls(connection.host, self.router, self._check_call)
         self._is_broken = False
+
+    @staticmethod
+    def before_joining(backends: Backends, device: torch.device | None) -> torch.device | None:
+        """On a GPU that is still hung this never returns, so the host's slot goes to a spare.
+
+        Once the host has joined, its mates would wait for it for as long as a set-up may take.
+        """
+        if backends.uses_nccl:
+            torch.cuda.set_device(device := device or _default_gpu())
+            torch.ones(1, device=device).item()
+        return device
 
     def init_default_group(self, backend: str, timeout: timedelta | None) -> None:
         store, own_ip = self._meet() if self.size > 1 else (dist.HashStore(), None)

@@ -19,6 +19,7 @@ import torch.distributed as dist
 from spareline import torch_compat
 from spareline._native import Host
 from spareline.background import exiting, in_background
+from spareline.parallel.unseen_waits import UnseenWaits
 
 _POLL_S = 0.01
 
@@ -26,8 +27,11 @@ Mark: TypeAlias = "torch.cuda.Event | None"
 
 
 class NativeWaits:
-    def __init__(self, host: Host, gpu: torch.device | None) -> None:
-        self._host, self._gpu = host, gpu
+    def __init__(
+        self, host: Host, gpu: torch.device | None, is_in_task: Callable[[], bool]
+    ) -> None:
+        self._host, self._gpu, self._is_in_task = host, gpu, is_in_task
+        self._unseen = None if gpu is None else UnseenWaits(gpu)
         #: To ask a GPU about an event would break a CUDA graph that the set-up captures.
         self.may_ask_gpu = False
         #: By process group, the collectives on NCCL that were not seen to end.
@@ -105,6 +109,10 @@ class NativeWaits:
             # After a device error every query raises. The training loop meets that error too.
             with suppress(RuntimeError):
                 is_waiting |= any([*map(self._waits_on_gpu, list(self._on_gpu.values()))])
+                if self._unseen is not None:
+                    if is_waiting or not self._is_in_task():
+                        self._unseen.note_progress()
+                    is_waiting = is_waiting or self._unseen.is_waiting()
             if is_waiting != was_waiting:
                 was_waiting = is_waiting
                 (self._host.begin_wait if is_waiting else self._host.end_wait)()
@@ -113,6 +121,8 @@ class NativeWaits:
         while launched and launched[0][1].is_completed():
             self._spare.append(launched.popleft()[0])
             self._host.count_collective()
+            if self._unseen is not None:
+                self._unseen.note_progress()
         return bool(launched) and launched[0][0].query()
 
 

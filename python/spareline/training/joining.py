@@ -80,6 +80,7 @@ def init_process_group(
     # The launcher's `sitecustomize` keeps track. Without it, any script may have read the rank.
     is_rank_unread = getattr(os.environ, "spareline_rank_is_unread", False)
     torch_compat.check_sharding()
+    device = kind.before_joining(Backends.named(backend), device)
     connection = Connection(0, [], None)
     # A spare waits here, so this is where it can be a witness.
     ports.serve(connection, torch.device("cpu"))
@@ -106,7 +107,7 @@ def init_process_group(
 def native_groups_for(feature: str) -> ProcessGroups:
     """For a trainer whose recipe has this feature, which no proxy can serve."""
     group = replica_group.current()
-    if group is None and setting("PROCESS_GROUPS") != "proxy" or isinstance(group, NativeGroup):
+    if (group is None and setting("PROCESS_GROUPS") != "proxy") or isinstance(group, NativeGroup):
         return "native"
     raise refusal(
         f"{feature} needs native process groups, because it keeps a communicator or the memory of "

@@ -364,6 +364,20 @@ CUresult cuCtxGetCurrent(CUcontext* context) {
   return CUDA_SUCCESS;
 }
 
+// Libraries signal through a peer's memory with these two. Nothing but the value ends the wait.
+
+CUresult cuStreamWriteValue32(CUstream stream, CUdeviceptr address, cuuint32_t value, unsigned) {
+  enqueue(stream_of(stream), [=] { *reinterpret_cast<std::atomic<cuuint32_t>*>(address) = value; });
+  return CUDA_SUCCESS;
+}
+
+CUresult cuStreamWaitValue32(CUstream stream, CUdeviceptr address, cuuint32_t least, unsigned) {
+  enqueue(stream_of(stream), [=] {
+    while (*reinterpret_cast<std::atomic<cuuint32_t>*>(address) < least) usleep(200);
+  });
+  return CUDA_SUCCESS;
+}
+
 cudaError_t cudaGetDriverEntryPointByVersion(const char* name, void** function, unsigned,
                                              unsigned long long,
                                              cudaDriverEntryPointQueryResult* result) {

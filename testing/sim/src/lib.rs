@@ -39,8 +39,8 @@ mod world;
 
 pub use self::{
     campaign::{
-        Campaign, Failure, SEEDS_WITH_EPOCHS, SEEDS_WITH_NATIVE_GROUPS, SEEDS_WITH_PREEMPTION, campaign, has_long_steps,
-        simulate,
+        Campaign, Failure, SEEDS_WITH_EPOCHS, SEEDS_WITH_NATIVE_GROUPS, SEEDS_WITH_PREEMPTION,
+        campaign, has_long_steps, simulate,
     },
     record::verdict::{Breach, Counts, Rule},
     shape::{Determinism, Script, Shape},

@@ -187,3 +187,40 @@ fn a_drain_restarts_the_mates_and_strikes_nobody() {
     let costs = recover(&mut world);
     assert_eq!(Costs { lost_slots: 0, ..costs }, Costs { restarts: 2, ..Costs::default() });
 }
+
+/// A run whose second group has lost a rank, and whose other ranks have just ended.
+fn restarting(seed: u64) -> World {
+    let shape =
+        Shape { restart_time: Duration::from_secs(6), spares_per_domain: 3, ..native(3, 3) };
+    let mut world = training(shape, seed);
+    kill(&mut world, "g1r0", false, FOR_GOOD);
+    assert_eq!(world.run_for(Duration::from_secs(2)), Ok(()));
+    world
+}
+
+#[test]
+fn a_new_leader_keeps_the_slots_of_hosts_that_are_starting_over() {
+    let mut world = restarting(0);
+    let node = world.leader().unwrap();
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+    assert_eq!(recover(&mut world).lost_slots, 1);
+}
+
+#[test]
+fn a_mate_that_dies_in_its_restart_keeps_its_slot_only_for_about_as_long_as_the_others_take() {
+    let mut world = restarting(0);
+    let node = kill(&mut world, "g1r1", true, FOR_GOOD);
+    let is_replaced = |it: &World| participants(it) == 3 && holder(it, "g1r1") != node;
+    assert_eq!(world.run_until(Duration::from_secs(35), is_replaced), Ok(true));
+}
+
+#[test]
+fn a_gpu_that_stays_hung_through_the_restart_loses_its_slot_and_no_other_does() {
+    for slot in ["g1r0", "g1r2"] {
+        let mut world = training(native(3, 3), 0);
+        let node = holder(&world, slot);
+        world.inflict(Fault::HangInCollective(node), FOR_GOOD);
+        assert_eq!(recover(&mut world).lost_slots, 1);
+        assert_ne!(holder(&world, slot), node);
+    }
+}

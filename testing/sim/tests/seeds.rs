@@ -1,6 +1,8 @@
 //! Random clusters under random faults.
 
-use spareline_sim::{Detail, SEEDS_WITH_EPOCHS, SEEDS_WITH_PREEMPTION, campaign, simulate};
+use spareline_sim::{
+    Detail, SEEDS_WITH_EPOCHS, SEEDS_WITH_NATIVE_GROUPS, SEEDS_WITH_PREEMPTION, campaign, simulate,
+};
 
 #[test]
 fn the_promises_hold() {
@@ -36,6 +38,13 @@ fn runs_that_count_epochs_miss_no_batch() {
     let result = campaign(SEEDS_WITH_EPOCHS.take(100), 4);
     assert_eq!(result.failures, []);
     assert!(result.counts.fences > 100 && result.counts.replayed_steps > 100);
+}
+
+#[test]
+fn the_promises_hold_with_native_process_groups() {
+    // The last three once ended with a hung GPU in its slot, or with a stop that waited in vain.
+    let seeds = (0..150).chain([733, 1434, 1472]).map(|it| SEEDS_WITH_NATIVE_GROUPS.start + it);
+    assert_eq!(campaign(seeds, 4).failures, []);
 }
 
 #[test]

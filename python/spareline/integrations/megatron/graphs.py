@@ -8,7 +8,7 @@ from typing import Any
 from unittest.mock import patch
 
 import torch
-from megatron.core.full_cuda_graph import FullCudaGraphWrapper
+from megatron.core.full_cuda_graph import FullCudaGraphWrapper, copy_tensors_in_struct
 from megatron.core.pipeline_parallel import get_forward_backward_func
 from megatron.core.tensor_parallel import random
 from megatron.core.transformer.cuda_graphs import CudaGraphManager, TECudaGraphHelper
@@ -49,11 +49,12 @@ class Graphs:
             )
 
     def run_schedule(self, *, forward_only: bool, **arguments: Any) -> Any:
-        schedule = get_forward_backward_func()
-        if self._whole is not None and not forward_only:
-            schedule = self._whole
-            schedule.cuda_graph_warmup_steps = schedule.curr_iter("training") if self._is_due else -1
         arguments |= {"model": self._chunks, "forward_only": forward_only}
+        if (whole := self._whole) is not None and not forward_only:
+            whole.cuda_graph_warmup_steps = whole.curr_iter("training") if self._is_due else -1
+            # The next replay overwrites the graph's own results.
+            return copy_tensors_in_struct(whole(**arguments))
+        schedule = get_forward_backward_func()
         if self.kind != "local" or self._is_captured:
             return schedule(**arguments)
         # The first schedule that reaches a layer's manager captures when it ends.

@@ -17,8 +17,8 @@ from spareline.integrations.hooks import replaced
 from spareline.integrations.megatron.buckets import EarlyBuckets
 from spareline.integrations.megatron.config import check_balanced, check_model, checked_optimizers
 from spareline.integrations.megatron.experts import ExpertBiases, reset_shared_experts
-from spareline.integrations.megatron.pretrain import check_options, check_samples_left, loaded_start
 from spareline.integrations.megatron.graphs import Graphs, seed_generators
+from spareline.integrations.megatron.pretrain import check_options, check_samples_left, loaded_start
 from spareline.integrations.megatron.weights import Weights
 from spareline.parallel import replica_group
 from spareline.state.schedules import Seekable

@@ -110,6 +110,7 @@ impl World {
         self.check_fault(&fault);
         match fault {
             Fault::Crash { node, .. } => self.start(node),
+            Fault::HangInCollective(node) if self.shape.has_native_groups => self.start(node),
             Fault::Pause(node) => self.review_pause(node),
             Fault::Stray(node, _) => self.restart(node),
             Fault::Cut { .. } => self.review_paths(),
@@ -181,7 +182,9 @@ impl World {
     }
 
     pub(crate) fn is_kept_down(&self, node: Node) -> bool {
+        // With native process groups, a process joins only once its GPU has finished a kernel.
         self.has(|fault| matches!(fault, Fault::Crash { node: crashed, .. } if *crashed == node))
+            || self.shape.has_native_groups && self.has(|it| *it == Fault::HangInCollective(node))
     }
 
     fn has_cut(&self, a: Node, b: Node, must_sever: bool) -> bool {

@@ -26,16 +26,51 @@ impl View<'_> {
         }
     }
 
+    /// Whether the host's process ends on purpose.
+    ///
+    /// A new leader cannot know that of a host which it has never heard. If processes are tied, one
+    /// that is not blamed for its group's absence has most likely been told to start over.
+    pub(crate) fn is_restarting(&self, host: HostId) -> bool {
+        let session = self.session(host);
+        let is_unheard = session.link.is_none() && self.ties(host) == Ties::Loose;
+        let has_ties =
+            |group| self.speakers(group).next().is_some_and(|it| self.ties(it).are_made());
+        session.is_restarting()
+            || is_unheard
+                && self.group(host).is_some()
+                && !self.participates(host)
+                && self.run_state.assignments().host(host).blamed.is_none()
+                && self.run_state.participants().iter().any(has_ties)
+    }
+
+    /// For how long such a host keeps its slot. Tied hosts start over together, so the first to
+    /// return show how long that takes.
+    pub(crate) fn time_to_return(&self, host: HostId) -> Duration {
+        let is_alone = self.session(host).is_restarting() && self.ties(host) == Ties::Loose;
+        self.time_to_restart().max(Timeouts::RESTART_WAIT_MAX * u32::from(is_alone))
+    }
+
+    /// Whether a quorum can still be built. After a SIGTERM, no process of a broken group starts over.
+    pub(crate) fn may_have_ties_for_quorum(&self) -> bool {
+        let stays_tied = |host| {
+            self.is_alive(host) && self.session(host).report.leaving && self.ties(host).are_made()
+        };
+        let is_lost =
+            |&it: &GroupId| self.why_broken(it).is_some() && self.speakers(it).any(stays_tied);
+        self.run_state.spec().groups as usize - self.absent_groups().filter(is_lost).count()
+            >= self.quorum()
+    }
+
     /// Whether the host's process has ended on purpose, and its successor is still expected.
     pub(crate) fn is_between_processes(&self, host: HostId) -> bool {
-        self.session(host).is_restarting()
+        self.is_restarting(host)
             && !self.is_alive(host)
             && self.silent_for(host) < self.time_to_restart()
     }
 
     /// For how long the host has been away, beyond the time of a restart that it has announced.
     pub(crate) fn missing_for(&self, host: HostId) -> Duration {
-        let excused = self.time_to_restart() * self.session(host).is_restarting().into();
+        let excused = self.time_to_restart() * self.is_restarting(host).into();
         self.silent_for(host).saturating_sub(excused)
     }
 

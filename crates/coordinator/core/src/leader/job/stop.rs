@@ -134,7 +134,8 @@ impl Stop {
         let began = cx.storage.checkpoints.progressed_at().max(since);
         // Nothing is saved without the vote. So it is waited for like the save if it can still be had,
         // and until a host that hangs or is silent has been given up if a restore could follow.
-        let timeout = if !is_settled && view.has_hosts_for_quorum() {
+        let may_restore = || view.has_hosts_for_quorum() && view.may_have_ties_for_quorum();
+        let timeout = if !is_settled && may_restore() {
             view.timeouts().final_save + view.after_hangs(view.timeouts().outage)
         } else if is_settled || last_vote::has_voters(view) {
             view.timeouts().final_save

@@ -501,12 +501,11 @@ impl Scheduler<'_> {
             // end. An unfit host would only bring its fault back, and one whose passes failed has
             // no rank that a spare would have to be built for.
             Presence::Closed | Presence::Silent
-                if session.is_restarting()
+                if view.is_restarting(host)
                     && !record.is_unfit()
                     && !(record.blamed == Some(Cause::PassFailed)
                         && view.needs_group(host) == NeedsGroup::ToCompute)
-                    && view.silent_for(host)
-                        < view.time_to_restart().max(Timeouts::RESTART_WAIT_MAX) =>
+                    && view.silent_for(host) < view.time_to_return(host) =>
             {
                 Health::Suspect
             }
