@@ -1,5 +1,6 @@
 """What the script hands over to a `Run`."""
 
+import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Literal
@@ -73,7 +74,12 @@ class Setup:
         for index, optimizer in enumerate(self.optimizers):
             for number, group in enumerate(optimizer.param_groups):
                 where = f"optimizer[{index}].param_groups[{number}]"
-                named += [(f"{where}.{k}", str(v)) for k, v in group.items() if "param" not in k]
+                named += [(f"{where}.{k}", _text(v)) for k, v in group.items() if "param" not in k]
         for name, content in state.extras.read().items():
             named.append((name, f"state with initial digest {content.digest():016x}"))
         return named + state.schedules.describe()
+
+
+def _text(setting: object) -> str:
+    """A tensor's names its GPU, which differs between the hosts of a machine."""
+    return re.sub(r"device='cuda:\d+'", "device='cuda:0'", str(setting))
