@@ -45,7 +45,7 @@ impl View<'_> {
 
     /// For how long such a host keeps its slot. Tied hosts start over together, so the first to
     /// return show how long that takes.
-    pub(crate) fn time_to_return(&self, host: HostId) -> Duration {
+    pub(crate) fn time_in_slot_while_restarting(&self, host: HostId) -> Duration {
         let is_alone = self.session(host).is_restarting() && self.ties(host) == Ties::Loose;
         self.time_to_restart().max(Timeouts::RESTART_WAIT_MAX * u32::from(is_alone))
     }
