@@ -85,6 +85,8 @@ The goals of 99.1%, 96.6% and 97% stay out of reach even then. What stands in th
 |---|---|--:|--:|--:|
 | Commit 56557f39 | | 93.5% | 79.9% | 79.8% |
 | The gradient log's ring, [sparse stages](only-partners.md) and one warm-up pass | `sync_s = 0.002`, `sparse_stages`, `warmup_passes = 1` | 93.8% | 80.4% | 80.1% |
+| [The rule of cost](the-rule-of-cost.md) | `weighs_evictions`, `swaps_slow_hosts` | 95.2% | 85.8% | 89.4% |
 
+The last gain is as uncertain as the guessed rates of slow machines and delays. A swap is charged as a crash, and assumed to find the right machine.
 The 2 ms are those of the ring's prototype. Sparse stages also give a worker 17 partners in place of 47, but we left `reconnect_s` alone, since nobody has timed that on NCCL.
-A constant batch now ignores zones, which takes it from 89.6% to 81.2% in the default plan's pods, if the groups' numbers are unrelated to their pods.
+A constant batch now ignores zones, which takes it from 89.6% to 81.2%, before the rule of cost, in the default plan's pods, if the groups' numbers are unrelated to their pods.

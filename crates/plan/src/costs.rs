@@ -4,8 +4,8 @@
 //! |---|---|---|
 //! | A worker crashes | `reconnect_s`, which begins only after the pass, and the exchange if that had begun | the spare's warm-up and `warmup_passes`, `rendezvous_s`, the resync and `rejoin_steps`; with native process groups, also `start_s` |
 //! | It falls silent | that, and `silence_s` less what was left of the step | that, after `grace_s` |
-//! | It hangs | the longest of `hang_s`, `hang_steps` and what two steps of its group are worth | that, after it is noticed |
-//! | It is slow | `slow_steps` slow steps, or two hangs if it is that slow; every step, if it is not worth evicting | that, after it is noticed |
+//! | It hangs | the longest of `hang_s`, `hang_steps` and what its group's eviction would cost | that, after it is noticed |
+//! | It is slow | `slow_steps` slow steps, or two hangs if it is that slow; if it is not worth evicting, slow steps until they have cost as much as a swap | that, after it is noticed |
 //! | It is late once | the delay; or, if that exceeds the limit for a hang, the limit and `reconnect_s` | the delay, the resync and `rejoin_steps` |
 //! | A link to a peer breaks | four thirds of `link_timeout_s` | that, after it is noticed |
 //! | A group returns | the transfer at `transfer_fraction` of `link_gbit`, and half of `reconnect_s`; nothing if that copy would be too slow, and chunks serve | `check_steps`, for which all wait with a `"constant"` batch |
@@ -38,7 +38,7 @@ pub struct Costs {
     pub slow_steps: f64,
     /// Whether the leader waits for a late host until that has cost as much as evicting its group.
     pub weighs_evictions: bool,
-    /// Whether a host that is too slow to keep, but not slow enough to evict, is swapped for a spare
+    /// Whether a slow host that is not worth evicting is swapped for a spare
     /// once its delays have cost as much as the swap.
     pub swaps_slow_hosts: bool,
     /// The time from when the leader falls silent until the next leader commits.
@@ -74,8 +74,8 @@ impl Default for Costs {
             hang_steps: 0.125,
             link_timeout_s: 0.7,
             slow_steps: 5.0,
-            weighs_evictions: false,
-            swaps_slow_hosts: false,
+            weighs_evictions: true,
+            swaps_slow_hosts: true,
             failover_s: 0.4,
             gate_s: 1.4,
             reconnect_s: 4.0,

@@ -6,6 +6,8 @@ use crate::{Costs, Kind, Plan, ProcessGroups};
 
 /// A host that lengthens the step by less than this fraction is never evicted as a straggler.
 const TOLERATED_STEPS: f64 = 0.25;
+/// A host that lengthens the step by less than this fraction is never swapped.
+const UNNOTICED_STEPS: f64 = 0.03;
 /// One group's failure may delay a step by this long.
 const STALL_MAX_S: f64 = 30.0;
 
@@ -56,7 +58,7 @@ impl Plan {
     /// For how long a slow host that is not worth evicting keeps its slot.
     pub(crate) fn borne_s(&self, factor: f64) -> f64 {
         let by_s = self.slow_by_s(factor);
-        if self.costs.swaps_slow_hosts && by_s > 0.0 {
+        if self.costs.swaps_slow_hosts && by_s > UNNOTICED_STEPS * self.period_s() {
             let steps = (self.change_s(self.warmup_s()) / by_s).max(self.costs.slow_steps);
             steps * (self.period_s() + by_s)
         } else {

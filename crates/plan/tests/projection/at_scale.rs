@@ -119,6 +119,8 @@ fn a_slow_machine_is_swapped_once_it_has_cost_as_much_as_the_swap() {
     // A group that is out for 38 s and two steps costs the run of four groups 10 s.
     let swapped_s = lost("costs.swaps_slow_hosts=true cluster.spare_warmup_s=38", 600.0)[0];
     assert_near(swapped_s, 2.0 * 10.0, 1e-3);
+    let barely = fault(Kind::Slow { factor: 1.02 }, 510.0);
+    assert_near(lost_s("costs.swaps_slow_hosts=true", barely)[0], 10.0, 1e-3);
 }
 
 #[test]
