@@ -2,6 +2,7 @@
 
 import os
 import re
+import subprocess
 import sys
 from contextlib import closing
 from pathlib import Path
@@ -10,7 +11,7 @@ from signal import SIGKILL, SIGTERM
 import pytest
 import torch
 
-from cluster import PATIENCE_S, Cluster, Machines
+from cluster import PATIENCE_S, SPARELINE, Cluster, Machines
 
 ERRORS = Path(__file__).with_name("errors_script.py")
 RANKS = Path(__file__).with_name("rank_script.py")
@@ -209,3 +210,12 @@ def test_a_sharded_script_under_another_launchers_ranks_is_refused(machines: Mac
     hosts = [machines._spawn(name, "env", "RANK=0", "WORLD_SIZE=3", *script) for name in "ab"]
     machines.until("one was refused", lambda: any(host.poll() == 1 for host in hosts))
     assert "`spareline launch`, in place of torchrun" in machines.output()
+
+
+def test_keys_that_will_expire_are_refused_before_any_worker_starts(tmp_path):
+    keys = dict.fromkeys(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"], "a")
+    environment = os.environ | keys | {"AWS_ENDPOINT_URL": "http://127.0.0.1:9", "AWS_REGION": "a"}
+    (script := tmp_path / "train.py").touch()
+    command = [SPARELINE, "run", "--dir", tmp_path / "run", "--store", "s3://bucket/run", script]
+    done = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert done.returncode == 2 and "the store's keys will expire" in done.stderr

@@ -110,6 +110,21 @@ pub fn check_store(store: Option<&str>) -> Result<(), Refusal> {
     Ok(())
 }
 
+/// Refuses temporary keys that nothing can renew. Every upload would fail once they expire, and a
+/// pre-emption would then lose all steps since.
+pub fn check_lasting_keys(store: Option<&str>) -> Result<(), Refusal> {
+    let is_set = |name| env::var_os(name).is_some_and(|it| !it.is_empty());
+    let is_temporary = is_set("AWS_ACCESS_KEY_ID") && is_set("AWS_SESSION_TOKEN");
+    if is_temporary && store.is_some_and(|it| it.starts_with("s3://")) {
+        return Err(Refusal::new(
+            "the store's keys will expire: AWS_SESSION_TOKEN is set, and nothing can renew a variable",
+            "unset it and AWS_ACCESS_KEY_ID, and use a role, or keep the keys in a file that \
+             AWS_SHARED_CREDENTIALS_FILE names",
+        ));
+    }
+    Ok(())
+}
+
 pub fn warn_of_store(Refusal { cause, hint, .. }: &Refusal) {
     eprintln!("warning: no checkpoint can reach the store: {cause}\n\nhint: {hint}");
 }

@@ -115,6 +115,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
                  hint: no host was started; start the job again"
             ),
         };
+        config::check_lasting_keys(status.checkpoints.store_location.as_deref())?;
         // It is no refusal, because the run may be training and need these hosts.
         if let Some(why) = status.checkpoints.store_location.as_deref().and_then(Store::refusal_of)
         {

@@ -77,6 +77,7 @@ impl RunFolder {
         let folders = before.coordinators.keys().map(|name| path.join("nodes").join(name));
         let groups = folders.filter_map(|it| resized_groups(&it)).max();
         let mut spec = args.spec(before.run.clone().unwrap_or(fresh), groups)?;
+        config::check_lasting_keys(spec.store.as_deref())?;
         match &before.run {
             Some(earlier) => {
                 check_same_run(earlier, &spec)?;
