@@ -34,3 +34,16 @@ A pre-emption is the exception: it releases the deputies and saves. If the kill 
 
 Work after a step used to stay with a silent owner whenever `min_groups` needed the next group. With three groups and a quorum of two, a hang and a later death so lost an export.
 It now stays only if the next group is the last that trains. If that one were silent in the same work, every copy of the state would be inside the script.
+
+## False alarms
+
+We had the simulator report each hook that the log called lost. In 2,500 seeds, all three had in fact been finished. One was a plain drain of the only group, whose old worker had lost its slot and so reported nothing.
+Another was finished by a replay's main group, which was not the owner. A worker now reports the last hook that it has finished as the main one, whatever has become of its slot, and that clears the alarm.
+In 6,000 seeds three alarms were left, each after the main group and both deputies had lost a worker or the leader. Two were true.
+
+## Where we did not add the wait
+
+Neither of these was built or measured.
+
+- **After `run.step`.** It would save work that only a clock makes due. But a body often logs first and then evaluates on all groups, and each deputy would begin that evaluation only after the main group's.
+- **In a trainer's `on_step_end` or `on_train_batch_end`.** Hugging Face and Lightning show the rank as a plain attribute, so there is no question to wait at, and a deputy would have to wait before the whole hook. A callback that samples images on every rank would take twice as long in every such step. Those hooks are therefore still called again, by `integrations/step_ends.py`.

@@ -62,7 +62,6 @@ class _Host:
         self._run, self._tasks = run, self._work(run, steps)
         self._done: Done | None = None
         self._finish_asked_in = math.inf
-        self._has_turn_in = 0
         self._evaluated: dict[tuple, dict] = {}
         self.rosters: SimpleQueue[Roster | None] = SimpleQueue()
 
@@ -97,12 +96,10 @@ class _Host:
         self._run.followed_up = step
 
     def await_turn(self, step: int) -> bool:
-        if has_turn := step in self._run.not_main_in - self._run.hooked_elsewhere:
-            self._has_turn_in = step
-        return has_turn
+        return step in self._run.not_main_in - self._run.hooked_elsewhere
 
-    def report_hook(self, step: int) -> None:
-        if step == self._has_turn_in:
+    def report_hook(self, step: int, is_main: bool) -> None:
+        if is_main:
             self._run.hooked.add(step)
 
     def is_hook_finished(self, step: int) -> bool:
@@ -146,7 +143,7 @@ class _Host:
             if run.sums is not None:
                 run.sums.append(Bytes(bytes(memoryview(done.total))))
             is_main, is_owed = step not in run.not_main_in, step in run.owed | run.not_main_in
-            run.is_at_rewind, self._has_turn_in = False, step * is_main
+            run.is_at_rewind = False
             applied = yield Task.Apply(step, Sum([done.total], 1), 0.0, True, True, is_main, unused)
             assert applied.before == digest
             digest = applied.after

@@ -265,3 +265,47 @@ def test_an_evaluation_whose_process_is_killed_is_run_by_the_next(
         steps.insert(0, 4)  # No checkpoint was complete, and the replay has computed that step too.
     assert found == [f"{n} {n}.0 {2 - 2 * n}.0" for n in steps]
     assert bool(cluster.events("restore")) == (groups == 1) or fatal == 12
+
+
+# Only rank 0 asks, so the deputy's other rank stands in the next pass meanwhile.
+EXPORTING = """
+import signal, sys, torch, spareline
+from pathlib import Path
+from torch.distributed.fsdp import fully_shard
+out, total = Path(sys.argv[1]), torch.zeros(2)
+spareline.init_process_group()
+torch.nn.init.zeros_((model := torch.nn.Linear(1, 2, bias=False)).weight)
+fully_shard(model)
+
+def on_step(commit):
+    total.add_(model.weight.detach().to_local().item())
+    if commit.step == 4 and run.is_main:
+        if not (out / "died").exists():
+            (out / "died").touch()
+            signal.raise_signal(signal.SIGKILL)
+        with (out / "exported").open("a") as file:
+            print("hook", total[0].item(), file=file)
+
+def body(batch):
+    (-model(batch).sum()).backward()
+    if (commit := run.step()) and commit.step == 4 and run.is_main:
+        with (out / "exported").open("a") as file:
+            print("body", commit.step, file=file)
+
+optimizer = torch.optim.SGD(model.parameters(), 1.0)
+run = spareline.Run(model, optimizer, state={"it": {"total": total}}, on_step=on_step)
+run.train(body, lambda _: torch.ones(1), steps=8)
+"""
+
+
+@pytest.mark.parametrize(("process_groups", "min_groups"), [("proxy", 2), ("native", 1)])
+def test_one_rank_of_a_sharded_deputy_takes_the_hook_over(
+    cluster: Cluster, monkeypatch, process_groups: str, min_groups: int
+):
+    monkeypatch.setenv("SPARELINE_PROCESS_GROUPS", process_groups)
+    (script := cluster.out / "exporting.py").write_text(EXPORTING)
+    options = f"--groups 2 --hosts-per-group 2 --min-groups {min_groups} --coordinators 1"
+    cluster.launch(options, script, cluster.out)
+    cluster.finish()
+    assert (cluster.out / "exported").read_text().splitlines() == ["hook 10.0", "body 4"]
+    assert not cluster.events("restore")

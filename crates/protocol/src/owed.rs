@@ -69,6 +69,8 @@ pub struct FollowUp {
     pub takes_from_late_owner: bool,
     /// The step of a shared evaluation that it has begun, and whose end it has not heard of.
     pub evaluates: Option<Step>,
-    /// For the latest step. A deputy has one only after a fault, in a pause, or in a long wait.
+    /// The latest step whose hook it has finished as an owner, or 0. It may have lost its slot since.
+    pub hooked: Step,
+    /// For the latest step, and only after a fault, in a pause, or in a long wait.
     pub hook: Option<(Step, HookReport)>,
 }

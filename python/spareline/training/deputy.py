@@ -16,8 +16,8 @@ from spareline.training.link import Link
 from spareline.training.trainer import Trainer
 
 _LOST = (
-    "no group is known to have finished on_step of step {step}, which has read run.is_main, so "
-    "that work may be missing and the job will fail at its end\n"
+    "no group is known to have finished on_step of step {step}, which has read run.is_main; "
+    "unless its former main group still does, the job will fail at its end\n"
     "hint: pin a checkpoint near that step, and export from it"
 )
 
@@ -60,7 +60,7 @@ class Deputy:
 
     def _report(self) -> None:
         if self._step is not None:
-            self._link.host.report_hook(self._step)
+            self._link.host.report_hook(self._step, self._trainer.is_main_group)
 
     def name_lost_work(self, step: int, updates: int) -> None:
         """For a step that this group is given again. Only a deputy could have done its hook."""

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Change, Settlement, Tier};
-use spareline_protocol::{Hook, NeedsGroup, Step};
+use spareline_protocol::{Command, Hook, NeedsGroup, Step};
 use spareline_sim::{Disk, Fault, Script, Shape, World};
 
 use crate::staging::{FOR_GOOD, at_step, holder};
@@ -177,4 +177,39 @@ fn a_preemption_releases_the_deputies_and_saves() {
         assert_eq!(world.run_until(Duration::from_secs(25), is_saved), Ok(true));
         assert_eq!(settlements(&mut world), [Settlement::Hook(Hook::Released)]);
     }
+}
+
+#[test]
+fn a_drain_of_the_only_group_fails_no_job() {
+    for work_ms in [5, 3000] {
+        let follow_up_time = Duration::from_millis(work_ms);
+        let script = Script {
+            every: 1,
+            follow_up_time,
+            is_declared: true,
+            has_barrier: false,
+            is_in_hook: true,
+        };
+        let shape = Shape { script: Some(script), own_exchange: true, ..Shape::plain(1, 1) };
+        let mut world = at_step(shape, 0, 3);
+        let leaver = holder(&world, "g0r0");
+        world.inflict(Fault::Terminate(leaver), FOR_GOOD);
+        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() == Step(20)), Ok(true));
+        assert_ne!(holder(&world, "g0r0"), leaver);
+        assert_eq!(world.run_state().unwrap().lost_work(), None);
+    }
+}
+
+#[test]
+fn the_next_job_knows_that_a_replay_has_finished_the_hook() {
+    let mut world = exporting(Shape::plain(1, 1), WORK);
+    for node in world.host_nodes() {
+        let crash = Fault::Crash { node, disk: Disk::Kept, loses_power: false };
+        world.inflict(crash, Duration::from_secs(1));
+    }
+    world.command(Command::Stop);
+    let has_ended = |it: &World| it.run_state().is_some_and(|it| it.ending().is_some());
+    assert_eq!(world.run_until(FOR_GOOD, has_ended), Ok(true));
+    assert!(world.hooks(STEP).1);
+    assert!(world.run_state().unwrap().debt().is_none_or(|it| it.hook == Hook::Finished));
 }

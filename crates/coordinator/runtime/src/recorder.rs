@@ -269,7 +269,9 @@ fn log(run_state: &RunState, change: &Change) {
             warn!("the job is ending, so no group waits any longer for on_step of step {step}")
         }
         Change::Debt { step, how: Settlement::Hook(spareline_protocol::Hook::Lost) } => {
-            warn!("no group has finished on_step of step {step}, so the job will fail at its end")
+            warn!(
+                "no group has finished on_step of step {step}; unless a late one does, the job fails"
+            )
         }
         Change::Debt { step, how: Settlement::GivenUp } => {
             warn!("what follows step {step} is given up, since three groups were lost in it")

@@ -13,7 +13,7 @@
 //! ```
 
 use spareline_protocol::{
-    GroupId, Hook, HookReport, PeerMessage, Rank, RestoreId, Slot, Step, StepRecord,
+    FollowUp, GroupId, Hook, HookReport, PeerMessage, Rank, RestoreId, Slot, Step, StepRecord,
 };
 
 use super::{
@@ -29,6 +29,8 @@ pub struct Hooks {
     part: Option<Part>,
     /// The latest step whose hook an owner has finished, and in which lane.
     finished: Option<(Step, Rank)>,
+    /// See [`FollowUp::hooked`].
+    hooked: Step,
     /// The latest commit, if the script has said that the work in its hook is lost.
     lost: Option<Step>,
     /// Whether the script waits for its turn, and has done so for longer than a heartbeat.
@@ -74,7 +76,16 @@ impl Hooks {
     }
 
     /// The script has left its hook for this step.
-    pub fn on_left(&mut self, view: &ClusterView, step: Step, out: &mut Vec<Effect>) {
+    pub fn on_left(
+        &mut self,
+        view: &ClusterView,
+        step: Step,
+        is_main: bool,
+        out: &mut Vec<Effect>,
+    ) {
+        if is_main {
+            self.hooked = step;
+        }
         let Some(part) = self.part.as_mut().filter(|it| it.at.1 == step) else { return };
         part.has_left = true;
         let peers = part.deputies.iter().filter_map(|&it| view.lane_peer(it));
@@ -105,7 +116,7 @@ impl Hooks {
         if !self.has_hook {
             return false;
         }
-        let before = self.urgent_report();
+        let before = self.report();
         let (step, owed) = (view.last_committed(), view.round.owed);
         self.part.take_if(|it| {
             let is_moved = it.place.map(|it| it.0) != view.slot();
@@ -120,7 +131,7 @@ impl Hooks {
         }
         let part = self.part.as_ref();
         if part.is_some_and(|it| it.has_turn && it.has_left) {
-            self.finished = in_lane(view, step);
+            (self.hooked, self.finished) = (step, in_lane(view, step));
         }
         let is_finished = self.finished.is_some() && self.finished == in_lane(view, step);
         let turn = match (part, owed.map(|it| it.hook)) {
@@ -134,28 +145,27 @@ impl Hooks {
         if self.told.replace((step, turn)) != self.told {
             out.push(Effect::Turn(step, turn));
         }
-        before != self.urgent_report()
+        before != self.report()
+    }
+
+    /// Adds what the host knows of the hook.
+    pub fn complete(&self, report: FollowUp) -> FollowUp {
+        FollowUp { hooked: self.hooked, hook: self.report(), ..report }
     }
 
     /// A deputy says nothing in a step without a fault, so that its lead can speak for it.
-    pub fn report(&self) -> Option<(Step, HookReport)> {
+    fn report(&self) -> Option<(Step, HookReport)> {
         if let Some(step) = self.lost {
             return Some((step, HookReport::Lost));
         }
         let Part { at: (_, step), place, has_turn, goes_by_log, .. } = *self.part.as_ref()?;
         let is_waiting = self.is_waiting;
         if place.is_some_and(|it| self.finished == Some((step, it.0.rank))) {
-            (has_turn || goes_by_log).then_some((step, HookReport::Finished))
+            goes_by_log.then_some((step, HookReport::Finished))
         } else {
             let is_news = is_waiting || goes_by_log && !has_turn;
             is_news.then_some((step, HookReport::Open { is_waiting, goes_by_log }))
         }
-    }
-
-    /// The report, if the leader may be waiting for it.
-    fn urgent_report(&self) -> Option<(Step, HookReport)> {
-        self.report()
-            .filter(|_| self.is_waiting || self.part.as_ref().is_some_and(|it| it.goes_by_log))
     }
 }
 

@@ -1,7 +1,7 @@
 //! This host's part in [what follows a step](spareline_protocol::Owed): telling the leader how far
 //! the script is, holding back a pass for the owner, and giving the script a step whose owner is lost.
 
-use spareline_protocol::{EvaluationAnswer, EvaluationId, FollowUp, HookReport, Owed, Step};
+use spareline_protocol::{EvaluationAnswer, EvaluationId, FollowUp, Owed, Step};
 
 use super::{
     task::Task,
@@ -47,10 +47,10 @@ impl FollowUps {
         self.evaluation.take_if(|it| *it == id && !goes_on);
     }
 
-    pub fn report(&self, view: &ClusterView, hook: Option<(Step, HookReport)>) -> Option<FollowUp> {
+    pub fn report(&self, view: &ClusterView) -> Option<FollowUp> {
         let awaits = self.awaited.filter(|_| self.is_waiting(view));
         let evaluates = self.evaluation.map(|it| it.step);
-        self.script.map(|it| FollowUp { awaits, evaluates, hook, ..it })
+        self.script.map(|it| FollowUp { awaits, evaluates, ..it })
     }
 
     pub fn is_waiting(&self, view: &ClusterView) -> bool {

@@ -96,8 +96,13 @@ pub enum Event {
         /// Whether it has a hook that runs in each update. It then gets an [`Effect::Turn`] for each step.
         has_hook: bool,
     },
-    /// The script has left its hook for this step, whether or not that had the main group's work.
-    LeftHook(Step),
+    /// The script has left its hook for this step.
+    LeftHook {
+        /// That step.
+        step: Step,
+        /// Whether it has run as the main group's.
+        is_main: bool,
+    },
     /// The script has been given this step again, but cannot make up for the work in its hook.
     LostHook(Step),
     /// The script has finished what follows a step in its main group.

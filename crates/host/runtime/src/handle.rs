@@ -168,8 +168,8 @@ impl Host {
     }
 
     /// See [`Event::LeftHook`].
-    pub fn report_hook(&self, step: Step) {
-        self.tell(Local::Event(Event::LeftHook(step)));
+    pub fn report_hook(&self, step: Step, is_main: bool) {
+        self.tell(Local::Event(Event::LeftHook { step, is_main }));
     }
 
     /// Says that the script has finished what follows this step in its main group. The leader hears of

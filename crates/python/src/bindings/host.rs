@@ -408,8 +408,8 @@ impl Host {
     }
 
     /// The script has left `on_step` of this step.
-    fn report_hook(&self, step: u64) -> PyResult<()> {
-        self.running().map(|host| host.report_hook(Step(step)))
+    fn report_hook(&self, step: u64, is_main: bool) -> PyResult<()> {
+        self.running().map(|host| host.report_hook(Step(step), is_main))
     }
 
     /// The script has finished what follows this step in its main group.

@@ -117,7 +117,10 @@ impl World {
             (self.hosts[node.0].trainer.members, self.checker.steps_since_loss) = (None, 0);
             return self.answer_after_hook(node, Done::OutOfStep);
         }
-        self.tell_later(node, Event::LeftHook(step));
+        self.tell_later(
+            node,
+            Event::LeftHook { step, is_main: call.is_main_group || call.has_turn == Some(true) },
+        );
         self.answer_after_hook(node, call.done);
     }
 

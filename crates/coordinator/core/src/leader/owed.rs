@@ -38,9 +38,17 @@ pub(super) fn is_handover_due(view: View) -> bool {
 }
 
 fn settle_unfinished(view: View, work: &Unfinished) -> Option<Entry> {
+    // An entry for the step of the latest debt would settle that one.
+    if view.run_state.debt().is_some_and(|it| it.step == work.step) {
+        return None;
+    }
+    let is_done = |owner: &Vec<_>| {
+        has_finished(view, owner, work.step)
+            || work.is_hook && is_every(view, owner, |it| has_hooked(view, it, work.step))
+    };
     // A process that trains again has left that work.
     let may_be_at_it = |host| view.is_alive(host) && !view.participates(host);
-    let how = if work.owners.iter().any(|it| has_finished(view, it, work.step)) {
+    let how = if work.owners.iter().any(is_done) {
         Settlement::Finished
     } else if work.is_lost || work.owners.iter().any(|it| is_every(view, it, may_be_at_it)) {
         return None;
@@ -74,7 +82,7 @@ fn settle_latest(view: View) -> Option<Entry> {
         how
     } else if debt.is_lost {
         after_loss(view, debt)?
-    } else if debt.is_with_deputy && is_at_rest(view, debt.owner) {
+    } else if debt.is_with_deputy && !view.is_paused() && is_at_rest(view, debt.owner) {
         Settlement::RestToDeputy
     } else {
         return None;
@@ -110,13 +118,16 @@ fn settle_hook(view: View, debt: &Debt) -> Option<Settlement> {
 }
 
 fn is_hook_finished(view: View, debt: &Debt) -> bool {
-    let knows = |host| hook_report(view, host) == Some(HookReport::Finished);
+    let knows = |host| {
+        has_hooked(view, host, debt.step) || hook_report(view, host) == Some(HookReport::Finished)
+    };
     // A rank of a joint update says so only after all its mates have left the hook.
     let speaks_for_all = |host| knows(host) && view.needs_group(host) == NeedsGroup::ToUpdate;
     debt.owners().any(|it| is_every(view, it, knows))
         || view
             .run_state
             .deputies()
+            .chain(view.run_state.latest_main_group())
             .any(|it| view.is_every_rank(it, knows) || view.members(it).any(speaks_for_all))
 }
 
@@ -127,6 +138,10 @@ fn has_failed_in_pause(view: View, debt: &Debt) -> bool {
             && view.run_state.assignments().host(host).blamed != Some(Cause::Hung)
     };
     view.is_paused() && !is_every(view, &debt.processes, may_finish)
+}
+
+fn has_hooked(view: View, host: HostId, step: Step) -> bool {
+    view.session(host).report.follow_up.is_some_and(|it| it.hooked == step)
 }
 
 fn hook_report(view: View, host: HostId) -> Option<HookReport> {

@@ -44,6 +44,9 @@ pub struct Unfinished {
     pub step: Step,
     /// The processes of each group that has owned it.
     pub owners: Vec<Vec<Incarnation>>,
+    /// Whether it is only the script's hook. Another group has been given the rest.
+    #[serde(default)]
+    pub is_hook: bool,
     /// Whether none of them seems able to finish it.
     pub is_lost: bool,
     /// Whether the exit status of a job has accounted for it.

@@ -1,6 +1,6 @@
 //! Who [owes](spareline_protocol::Owed) what follows the latest step, and whether that group is lost.
 
-use spareline_protocol::{GroupId, GroupSet, Hook, Owed, Step};
+use spareline_protocol::{GroupId, GroupSet, Hook, Owed, Step, StepRecord};
 
 use super::{Change, Debt, Membership, RunState, Settlement, Unfinished};
 
@@ -25,11 +25,20 @@ impl RunState {
         self.contributors().iter().min_by_key(|&it| self.assignments.precedence(it))
     }
 
-    /// The groups that wait in the hook of the debt's step. A step that was loaded has none.
+    /// The groups that wait in the hook of the latest step.
     pub(crate) fn deputies(&self) -> impl Iterator<Item = GroupId> + '_ {
-        let record =
-            self.recent.back().filter(|it| (it.restore, it.step) == (self.restore, self.position));
-        record.into_iter().flat_map(|it| it.deputies()).filter(|it| it.0 < self.spec.groups)
+        let deputies = self.latest_record().into_iter().flat_map(|it| it.deputies());
+        deputies.filter(|it| it.0 < self.spec.groups)
+    }
+
+    /// The group that has applied the latest step as the main one. In a replay it need not be the owner.
+    pub(crate) fn latest_main_group(&self) -> Option<GroupId> {
+        self.latest_record()?.main_group.filter(|it| it.0 < self.spec.groups)
+    }
+
+    /// `None` if the hosts have loaded the step.
+    fn latest_record(&self) -> Option<&StepRecord> {
+        self.recent.back().filter(|it| (it.restore, it.step) == (self.restore, self.position))
     }
 
     /// The debts that the run has gone on without, oldest first.
@@ -164,6 +173,7 @@ impl RunState {
                     self.unfinished.push(Unfinished {
                         step,
                         owners,
+                        is_hook: true,
                         is_lost: true,
                         is_judged: false,
                     });
@@ -175,7 +185,13 @@ impl RunState {
             Settlement::Finished => self.debt = None,
             Settlement::LeftToOwner | Settlement::GivenUp => {
                 let is_lost = how == Settlement::GivenUp;
-                self.unfinished.push(Unfinished { step, owners, is_lost, is_judged: false });
+                self.unfinished.push(Unfinished {
+                    step,
+                    owners,
+                    is_hook: false,
+                    is_lost,
+                    is_judged: false,
+                });
                 self.debt = None;
             }
         }

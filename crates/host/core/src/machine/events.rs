@@ -113,7 +113,11 @@ impl Host {
                 self.hooks.on_lost(step);
                 self.reporter.has_urgent_news = true;
             }
-            Event::LeftHook(step) => self.hooks.on_left(&self.view, step, out),
+            Event::LeftHook { step, is_main } => {
+                self.hooks.on_left(&self.view, step, is_main, out);
+                // A host that has lost its slot may exit before its next heartbeat.
+                self.reporter.has_urgent_news |= is_main && !self.view.is_participant();
+            }
             Event::FollowedUp { step, is_urgent } => {
                 self.follow_ups.on_finished(step);
                 self.reporter.has_urgent_news |= is_urgent;

@@ -86,7 +86,7 @@ impl Host {
             restarting: self.reporter.is_restarting,
             ties: self.mates.ties(),
             built: self.slice.layout().and_then(|layout| layout.built),
-            follow_up: self.follow_ups.report(&self.view, self.hooks.report()),
+            follow_up: self.follow_ups.report(&self.view).map(|it| self.hooks.complete(it)),
             start_step: self.slice.layout().map(|layout| layout.start_step),
             missed_earlier: match self.view.last_committed().0 {
                 0 => self.reporter.missed_earlier.clone(),

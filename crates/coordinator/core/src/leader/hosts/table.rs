@@ -255,11 +255,7 @@ impl HostTable {
         }
         let awaits = |it: &Report| it.follow_up.and_then(|it| it.awaits);
         let hook = |it: &Report| it.follow_up.and_then(|it| it.hook);
-        // A main group reports its hook in every step, and only a pause waits for that.
-        let has_hook_news = hook(&report) != hook(&session.report)
-            && hook(&report).is_some_and(|(_, it)| {
-                it != spareline_protocol::HookReport::Finished || !run_state.phase().is_working()
-            });
+        let has_hook_news = hook(&report).is_some() && hook(&report) != hook(&session.report);
         let is_urgent = awaits_review
             || has_hook_news
             || awaits(&report) > awaits(&session.report)
