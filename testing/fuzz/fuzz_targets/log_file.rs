@@ -16,16 +16,17 @@ const FILE: &str = "log.redb";
 /// The file as a power cut would leave it, and the log in it.
 static SOUND: LazyLock<(Vec<u8>, Image)> = LazyLock::new(|| {
     let folder = tempfile::tempdir().unwrap();
-    let (disk, mut saved) = Disk::open(folder.path(), &Hooks::default()).unwrap();
+    let (mut disk, mut saved) = Disk::open(folder.path(), &Hooks::default()).unwrap();
     for index in 1..=9 {
         let write = Write {
             state: HardState { term: 1, commit: index - 1, ..HardState::default() },
             entries: vec![LogEntry { log_id: LogId { term: 1, index }, data: vec![7; 900] }],
             ..Write::default()
         };
-        disk.persist(&write).unwrap();
         saved.image.apply(&write);
+        disk.persist(write).unwrap();
     }
+    disk.flush().unwrap();
     (fs::read(folder.path().join(FILE)).unwrap(), saved.image)
 });
 

@@ -175,7 +175,9 @@ fn with_old_disks() -> (Cluster, u64) {
 
 fn copy_logs(cluster: &Cluster, names: &[&str], from: &str, to: &str) {
     for name in names {
-        fs::copy(cluster.path(name).join(from), cluster.path(name).join(to)).unwrap();
+        let [from, to] = [from, to].map(|it| cluster.path(name).join(it));
+        fs::copy(&from, &to).unwrap();
+        fs::copy(from.with_extension("redo"), to.with_extension("redo")).unwrap();
     }
 }
 

@@ -1,4 +1,4 @@
-//! The replicated log on disk: one redb file.
+//! The replicated log on disk: one redb file, which the redo file may be a few writes ahead of.
 
 use std::{
     fs, io,
@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use spareline_consensus::{Image, Snapshot, Write};
 use spareline_node::{Hooks, write_atomically};
 use spareline_protocol::{LogId, Refusal, RunId, RunSpec};
+
+use crate::redo::{self, Position, Redo};
 
 /// The version of the file's format. Raise it with every change to the encoding of this file, of an
 /// entry or of the run state.
@@ -41,6 +43,8 @@ const STATE: Single = TableDefinition::new("state");
 /// The snapshot without its data.
 const SNAPSHOT: Single = TableDefinition::new("snapshot");
 const LABEL: Single = TableDefinition::new("label");
+/// That of the last write that the file has.
+const POSITION: Single = TableDefinition::new("position");
 const FORMAT: Single = TableDefinition::new("format");
 type Single = TableDefinition<'static, (), &'static [u8]>;
 
@@ -54,6 +58,7 @@ pub struct RunLabel {
 
 pub struct Disk {
     database: Arc<Database>,
+    redo: Redo,
     folder: PathBuf,
     hooks: Hooks,
 }
@@ -83,6 +88,42 @@ fn parts_of(
     data: &[u8],
 ) -> impl ExactSizeIterator<Item = ((u64, u64, u64), &[u8])> {
     data.chunks(PART_BYTES).enumerate().map(move |(nth, part)| ((term, index, nth as u64), part))
+}
+
+/// `last` is the position of the last of these writes.
+fn apply(database: &Database, writes: &[Write], last: Position) -> Result<(), redb::Error> {
+    let transaction = database.begin_write()?;
+    writes.iter().try_for_each(|write| apply_one(&transaction, write))?;
+    transaction.open_table(POSITION)?.insert((), &*encode(&last))?;
+    commit(database, transaction)
+}
+
+fn apply_one(transaction: &redb::WriteTransaction, write: &Write) -> Result<(), redb::Error> {
+    transaction.open_table(STATE)?.insert((), &*encode(&write.state))?;
+    let mut entries = transaction.open_table(ENTRIES)?;
+    if let Some(snapshot) = &write.snapshot {
+        write_snapshot(transaction, snapshot)?;
+    }
+    if let Some(row) = transaction.open_table(SNAPSHOT)?.get(())? {
+        let included = decode::<Snapshot>(row.value())?.log_id.index;
+        let first = entries.first()?.map_or(0, |(index, _)| index.value());
+        let last = first + (REMOVALS_PER_WRITE + write.entries.len()) as u64;
+        entries.retain_in(..=included.min(last), |_, _| false)?;
+    }
+    if let Some(from) = write.truncate_from {
+        entries.retain_in(from.., |_, _| false)?;
+    }
+    for entry in &write.entries {
+        entries.insert(entry.log_id.index, &*encode(entry))?;
+    }
+    Ok(())
+}
+
+/// Repeats the writes that only the redo file has.
+fn catch_up(database: &Database, folder: &Path) -> Result<(), redb::Error> {
+    let Some(last) = read_single(&database.begin_read()?, POSITION)? else { return Ok(()) };
+    let (writes, last) = redo::missing(folder, last)?;
+    if writes.is_empty() { Ok(()) } else { apply(database, &writes, last) }
 }
 
 fn write_snapshot(
@@ -145,23 +186,23 @@ impl Disk {
         hooks.check_disk()?;
         let path = folder.join(FILE);
         let loaded =
-            catch_unwind(|| load(&path)).unwrap_or_else(|_| Err(damaged("unreadable").into()));
+            catch_unwind(|| load(folder)).unwrap_or_else(|_| Err(damaged("unreadable").into()));
         let (database, contents) = match loaded {
             Err(OpenError::Disk(error)) if is_damage(&error) => {
                 let aside = unused_name(folder, "damaged");
                 tracing::warn!(%error, moved_to = %aside.display(), "the log is damaged; starting with none");
                 spareline_node::durable::rename(&path, &aside)?;
-                load(&path)?
+                load(folder)?
             }
             loaded => loaded?,
         };
         // A new file's name must survive a power cut too.
         spareline_node::durable::sync_folder(folder)?;
         spareline_node::durable::sync_path(folder)?;
-        Ok((
-            Self { database: database.into(), folder: folder.into(), hooks: hooks.clone() },
-            contents,
-        ))
+        let database = Arc::new(database);
+        let shared = database.clone();
+        let redo = Redo::start(folder, move |writes: &[Write], last| apply(&shared, writes, last))?;
+        Ok((Self { database, redo, folder: folder.into(), hooks: hooks.clone() }, contents))
     }
 
     /// Checks that the disk has free space. A successful write to the log would not show that,
@@ -174,33 +215,22 @@ impl Disk {
     }
 
     /// Returns once the write is durable. After an error, the disk must be opened again.
-    pub fn persist(&self, write: &Write) -> Result<(), redb::Error> {
+    pub fn persist(&mut self, write: Write) -> Result<(), redb::Error> {
         self.hooks.check_disk()?;
         if write.set_aside {
+            // An operator may put the copy back, and the next start must then not repeat this write.
+            self.redo.begin_series()?;
             let aside = self.folder.join(format!("{FILE}.before-term-{}", write.state.term));
             tracing::warn!(copied_to = %aside.display(), "the run went on without the last entries of this log");
             write_atomically(&aside, &fs::read(self.folder.join(FILE))?)?;
         }
-        let transaction = self.database.begin_write()?;
-        transaction.open_table(STATE)?.insert((), &*encode(&write.state))?;
-        let mut entries = transaction.open_table(ENTRIES)?;
-        if let Some(snapshot) = &write.snapshot {
-            write_snapshot(&transaction, snapshot)?;
-        }
-        if let Some(row) = transaction.open_table(SNAPSHOT)?.get(())? {
-            let included = decode::<Snapshot>(row.value())?.log_id.index;
-            let first = entries.first()?.map_or(0, |(index, _)| index.value());
-            let last = first + (REMOVALS_PER_WRITE + write.entries.len()) as u64;
-            entries.retain_in(..=included.min(last), |_, _| false)?;
-        }
-        if let Some(from) = write.truncate_from {
-            entries.retain_in(from.., |_, _| false)?;
-        }
-        for entry in &write.entries {
-            entries.insert(entry.log_id.index, &*encode(entry))?;
-        }
-        drop(entries);
-        commit(&self.database, transaction)
+        self.redo.persist(write)
+    }
+
+    /// Waits until the redb file alone has the whole log.
+    #[cfg(fuzzing)]
+    pub fn flush(&mut self) -> Result<(), redb::Error> {
+        self.redo.flush()
     }
 
     pub fn snapshot_writer(&self) -> SnapshotWriter {
@@ -251,8 +281,8 @@ impl RunLabel {
     }
 }
 
-fn load(path: &Path) -> Result<(Database, SavedLog), OpenError> {
-    let mut builder = Database::builder();
+fn load(folder: &Path) -> Result<(Database, SavedLog), OpenError> {
+    let (path, mut builder) = (&folder.join(FILE), Database::builder());
     let database =
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?;
     let format = read_single::<u32>(&database.begin_read()?, FORMAT)?;
@@ -261,6 +291,7 @@ fn load(path: &Path) -> Result<(Database, SavedLog), OpenError> {
         Some(other) => return Err(OpenError::OtherFormat(other_format(path, other))),
         None => write_single(&database, FORMAT, &FORMAT_VERSION)?,
     }
+    catch_up(&database, folder)?;
     let saved = read_log(&database.begin_read()?)?;
     Ok((database, saved))
 }
@@ -300,24 +331,27 @@ pub fn has_logged_origin(folder: &Path) -> bool {
 
 /// The whole log, if it can be read. It changes nothing.
 pub fn peek_log(folder: &Path) -> Option<SavedLog> {
-    peek(folder, Database::builder().set_check_integrity_on_open(true), read_log)
+    peek(folder, Database::builder().set_check_integrity_on_open(true), |copy| {
+        catch_up(copy, folder)?;
+        read_log(&copy.begin_read()?)
+    })
 }
 
 fn peek_single<T: DeserializeOwned>(folder: &Path, table: Single) -> Option<T> {
-    peek(folder, &Database::builder(), |it| read_single(it, table))?
+    peek(folder, &Database::builder(), |copy| read_single(&copy.begin_read()?, table))?
 }
 
 /// Reads from the log, if it can. Opening a file would repair it, so this opens a copy in memory.
 fn peek<T>(
     folder: &Path,
     builder: &redb::Builder,
-    read: impl Fn(&redb::ReadTransaction) -> Result<T, redb::Error>,
+    read: impl Fn(&Database) -> Result<T, redb::Error>,
 ) -> Option<T> {
     let read = || -> Result<_, redb::Error> {
         let (bytes, copy) = (fs::read(folder.join(FILE))?, InMemoryBackend::new());
         copy.set_len(bytes.len() as u64)?;
         copy.write(0, &bytes)?;
-        read(&builder.create_with_backend(copy)?.begin_read()?)
+        read(&builder.create_with_backend(copy)?)
     };
     catch_unwind(AssertUnwindSafe(read)).ok()?.ok()
 }
@@ -424,10 +458,10 @@ mod tests {
             },
             Write { state: state(2, 7), snapshot: Some(snapshot), ..Write::default() },
         ];
-        let (disk, SavedLog { mut image, .. }) = Disk::open(folder, &Hooks::default()).unwrap();
+        let (mut disk, SavedLog { mut image, .. }) = Disk::open(folder, &Hooks::default()).unwrap();
         for write in writes {
-            disk.persist(&write).unwrap();
             image.apply(&write);
+            disk.persist(write).unwrap();
         }
         (disk, image)
     }
@@ -444,17 +478,57 @@ mod tests {
     }
 
     #[test]
+    fn a_start_repeats_the_writes_that_only_the_redo_file_has() {
+        let [temp, crashed] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (mut disk, mut image) = fill(temp.path());
+        let copy = |name| fs::copy(temp.path().join(name), crashed.path().join(name)).unwrap();
+        copy(FILE);
+        for (truncate_from, index) in [(None, 8), (None, 9), (Some(9), 9)] {
+            let entry = LogEntry { log_id: LogId { term: 2, index }, data: encode(&truncate_from) };
+            let write = Write {
+                state: image.state,
+                truncate_from,
+                entries: vec![entry],
+                ..Write::default()
+            };
+            image.apply(&write);
+            disk.persist(write).unwrap();
+        }
+        copy(redo::FILE);
+        assert_eq!(peek_log(crashed.path()).unwrap().image, image);
+        assert_eq!(reopen(crashed.path()), image);
+        fs::remove_file(crashed.path().join(redo::FILE)).unwrap();
+        assert_eq!(reopen(crashed.path()), image);
+
+        // The redo file is nothing without its log.
+        copy(redo::FILE);
+        fs::remove_file(crashed.path().join(FILE)).unwrap();
+        assert_eq!(reopen(crashed.path()), Image::default());
+    }
+
+    #[test]
+    fn a_log_that_was_set_aside_can_be_put_back() {
+        let temp = tempfile::tempdir().unwrap();
+        let (mut disk, image) = fill(temp.path());
+        let (state, truncate_from) = (HardState { commit: 6, ..image.state }, Some(7));
+        disk.persist(Write { set_aside: true, state, truncate_from, ..Write::default() }).unwrap();
+        drop(disk);
+        fs::copy(temp.path().join("log.redb.before-term-2"), temp.path().join(FILE)).unwrap();
+        assert_eq!(reopen(temp.path()), image);
+    }
+
+    #[test]
     fn a_snapshot_counts_only_with_its_compaction_however_much_of_it_was_written_ahead() {
         let log_id = |index| LogId { term: 2, index };
         let data = Vec::from_iter((0..PART_BYTES * 5 / 2).map(|nth| (nth % 251) as u8));
         for ahead in [0, PART_BYTES, data.len()] {
             let temp = tempfile::tempdir().unwrap();
-            let (disk, mut image) = fill(temp.path());
+            let (mut disk, mut image) = fill(temp.path());
             let state = HardState { commit: 100, ..image.state };
             let entry = |index| LogEntry { log_id: log_id(index), data: vec![1] };
             let append =
                 Write { state, entries: (8..=100).map(entry).collect(), ..Write::default() };
-            disk.persist(&append).unwrap();
+            disk.persist(append.clone()).unwrap();
             image.apply(&append);
             disk.snapshot_writer().write_ahead(log_id(90), &data[..ahead]).unwrap();
             disk.snapshot_writer().write_ahead(log_id(95), b"never used").unwrap();
@@ -465,7 +539,11 @@ mod tests {
                 Snapshot { log_id: log_id(90), data: data.clone(), ..Snapshot::default() };
             for snapshot in [Some(snapshot), None, None, None, None, None] {
                 let write = Write { state, snapshot, ..Write::default() };
-                Disk::open(temp.path(), &Hooks::default()).unwrap().0.persist(&write).unwrap();
+                Disk::open(temp.path(), &Hooks::default())
+                    .unwrap()
+                    .0
+                    .persist(write.clone())
+                    .unwrap();
                 image.apply(&write);
                 assert!(reopen(temp.path()) == image);
             }
@@ -518,6 +596,7 @@ mod tests {
         let (disk, image) = fill(temp.path());
         let after_a_crash = fs::read(&path).unwrap();
         drop(disk);
+        fs::remove_file(temp.path().join(redo::FILE)).unwrap();
         for sound in [after_a_crash, fs::read(&path).unwrap()] {
             let is_sampled = |at: usize| at % PAGE_BYTES < 8 || at.is_multiple_of(251);
             let in_use = (HEADER_BYTES..sound.len()).filter(|&at| sound[at] != 0 && is_sampled(at));
@@ -548,6 +627,7 @@ mod tests {
             .with::<HardState>("raft's state")
             .with::<LogEntry>("raft's entry")
             .with::<Snapshot>("raft's snapshot")
+            .with::<(Position, Write)>("a record of the redo file")
             .with::<StampedEntry>("an entry's data")
             .with::<ReplicatedState>("a snapshot's data")
             .check("golden/log.txt");

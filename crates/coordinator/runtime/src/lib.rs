@@ -30,6 +30,7 @@ mod machine_claims;
 mod peers;
 mod place;
 mod recorder;
+mod redo;
 mod saved_totals;
 mod secured;
 mod server;

@@ -120,8 +120,8 @@ fn rebuild(
         fs::remove_dir_all(&scratch)?;
     }
     fs::create_dir(&scratch)?;
-    let (disk, _) = Disk::open(&scratch, hooks)?;
-    disk.persist(&Write { state, snapshot: Some(snapshot), entries, ..Write::default() })?;
+    let (mut disk, _) = Disk::open(&scratch, hooks)?;
+    disk.persist(Write { state, snapshot: Some(snapshot), entries, ..Write::default() })?;
     disk.label(&label)?;
     drop(disk);
     spareline_node::durable::rename(&log, &disk::unused_name(folder, "upgraded"))?;

@@ -184,6 +184,8 @@ fn uses(steps: &[&StepSummary]) -> Vec<TimeUse> {
             .min(it.mean.get(Commit))
     };
     let for_disks = |it: &StepSummary| it.after_votes.min(it.mean.get(Commit) - for_votes(it));
+    let log =
+        mean_s(steps, |it| it.logging.min(it.mean.get(Commit) - for_votes(it) - for_disks(it)));
     let of = |phase| mean_s(steps, |it| it.mean.get(phase));
     let (gradients, votes, disks) =
         (mean_s(steps, for_gradients), mean_s(steps, for_votes), mean_s(steps, for_disks));
@@ -201,7 +203,8 @@ fn uses(steps: &[&StepSummary]) -> Vec<TimeUse> {
         ("waiting", "a returning group", of(Standby)),
         ("waiting", "redone rounds and checks of others", of(Redo)),
         ("waiting", "the last vote", votes),
-        ("waiting", "the coordinators", of(Commit) - votes - disks),
+        ("waiting", "the coordinators", log),
+        ("waiting", "messages to and from the leader", of(Commit) - votes - disks - log),
     ];
     let entry = |(kind, what, mean_s): (&str, &str, f64)| TimeUse {
         kind: kind.into(),

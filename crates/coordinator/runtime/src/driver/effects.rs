@@ -51,11 +51,12 @@ impl Driver {
                     // Queued messages are sent first, so that the peers sync their disks while we
                     // sync ours.
                     yield_now().await;
+                    let Ok(instance) = &mut self.instance else { break };
                     let began = std::time::Instant::now();
-                    instance.disk.persist(&write)?;
+                    instance.disk.persist(write)?;
                     let took = began.elapsed();
                     self.recorder.durations.note_log_sync(took.as_secs_f64());
-                    self.instance.iter_mut().for_each(|it| it.coordinator.note_sync(took));
+                    instance.coordinator.note_sync(took);
                 }
                 (Effect::Applied(applied), _) => instance.snapshots.follow(applied).await,
                 (Effect::ToReplica(peer, message), _) => {

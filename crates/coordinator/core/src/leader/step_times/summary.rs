@@ -41,6 +41,8 @@ pub struct StepSummary {
     pub longest: [Option<(Duration, Slot)>; StepPhase::ALL.len()],
     /// From the last vote until the leader proposed the commit. That is mostly its wait for disks.
     pub after_votes: Duration,
+    /// From then until a majority of the coordinators had synced it, and the leader knew.
+    pub logging: Duration,
     /// The host that has delayed the step most. There is none if the groups have changed.
     pub last: Option<Delay>,
 }
@@ -57,6 +59,7 @@ impl StepSummary {
             mean: StepTimes::default(),
             longest: Default::default(),
             after_votes: ended.proposed_at.saturating_sub(voted_at),
+            logging: ended.committed_at.saturating_sub(ended.proposed_at),
             last: None,
         };
         summary.read(votes, false);
