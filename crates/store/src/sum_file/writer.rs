@@ -27,9 +27,9 @@ use crate::{
 const RUN_BYTES_MAX: usize = 2 << 20;
 /// For blocks that no commit waits for.
 const IDLE_RUN_BYTES_MAX: usize = 384 << 10;
-/// A file with this many unsynced bytes is synced when the disk has nothing else to do. The sync that
-/// a commit waits for then has little left to write.
-const EARLY_SYNC_BYTES: usize = 8 << 20;
+/// How many unsynced bytes an idle disk leaves at the end of a file, and at its beginning.
+const EARLY_SYNC_BYTES_MIN: usize = 2 << 20;
+const EARLY_SYNC_BYTES_MAX: usize = 8 << 20;
 
 /// Work for an idle disk, the most urgent first. Each is short, so that it delays no task for long.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,13 +92,23 @@ impl OpenFile {
 
     /// The most urgent of what an idle disk could do for this file.
     pub fn chore(&self) -> Option<Chore> {
-        if !self.is_name_synced || self.unsynced_bytes >= EARLY_SYNC_BYTES {
+        if !self.is_name_synced || self.is_early_sync_due() {
             Some(Chore::Sync)
         } else if !self.due.is_empty() {
             Some(Chore::Write)
         } else {
             (!self.put_off.is_empty()).then_some(Chore::WritePutOff)
         }
+    }
+
+    /// An idle disk syncs, so that the sync that a commit waits for has little left to write. It does
+    /// so more often as the file fills, because that last sync must also wait for one in progress.
+    fn is_early_sync_due(&self) -> bool {
+        let blocks_left = (self.slots.count as usize).saturating_sub(self.written.len());
+        let bytes_left = blocks_left * self.slots.block_bytes_max as usize;
+        let limit = (bytes_left / 2).clamp(EARLY_SYNC_BYTES_MIN, EARLY_SYNC_BYTES_MAX);
+        // A file that has all of its blocks is about to be finished.
+        self.unsynced_bytes >= if blocks_left == 0 { EARLY_SYNC_BYTES_MAX } else { limit }
     }
 
     pub fn do_chore(&mut self, chore: Chore, folder: &Path) -> io::Result<()> {
