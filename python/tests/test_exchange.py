@@ -488,7 +488,7 @@ def test_the_norm_for_clipping_is_pytorchs_also_if_a_bucket_is_sent_again(lane_o
     def edits_late(host: Host) -> None:
         host.backward()
         host.wait_for_guesses()
-        taken_early.append(len(host.gradients._rounds._active.reduction.norms._by_parameter))
+        taken_early.append(len(host.gradients._rounds._active.reduction.norms._by_bucket))
         host.last.grad.mul_(3)
 
     monkeypatch.setattr(Host, "WIDTH", 200)

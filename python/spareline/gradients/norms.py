@@ -5,8 +5,9 @@ So the exchange's thread takes each bucket's norms while later buckets travel.
 """
 
 from collections.abc import Sequence
-from itertools import compress
+from itertools import chain
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -22,7 +23,8 @@ class Norms:
         self._bucketing = bucketing
         #: The buckets that have no norms yet, each with the number of its slices that still travel.
         self._travelling: dict[int, int] = {}
-        self._by_parameter: dict[int, Tensor] = {}
+        #: A tensor for each parameter would outlast the step, and bring on garbage collections.
+        self._by_bucket: dict[int, Tensor] = {}
 
     def begin_bucket(self, index: int) -> None:
         """Also if it is sent again."""
@@ -37,11 +39,14 @@ class Norms:
             del self._travelling[index]
             members = self._bucketing.buckets[index].members
             norms = torch_compat.foreach_norm([views.plain[each] for each in members], 2)
-            self._by_parameter.update(zip(members, norms, strict=True))
+            self._by_bucket[index] = torch.stack(norms)
 
     def total(self, views: Views, is_reached: Sequence[object]) -> Tensor | None:
         """Follows the round. `None` if no parameter has a gradient."""
         self.take(views)
         assert not self._travelling
-        norms = [self._by_parameter[each] for each in compress(range(len(is_reached)), is_reached)]
-        return torch.linalg.vector_norm(torch.stack(norms)) if norms else None
+        members = (self._bucketing.buckets[index].members for index in self._by_bucket)
+        # The sum's bits depend on its order, which is that of the parameters.
+        places = np.argsort(list(chain.from_iterable(members)))[np.array(is_reached, bool)]
+        norms = torch.cat(list(self._by_bucket.values()))[torch.from_numpy(places)]
+        return torch.linalg.vector_norm(norms) if len(norms) else None
