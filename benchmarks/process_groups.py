@@ -22,6 +22,7 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--groups", type=int, default=2)
 parser.add_argument("--ranks", type=int, default=2)
 parser.add_argument("--runs", type=int, default=3)
+parser.add_argument("--wait-s", type=float, default=10, help="of training before each kill")
 args = parser.parse_args()
 
 
@@ -51,6 +52,7 @@ def measure(mode: str, folder: Path) -> str:
     with subprocess.Popen(command, env=environment, **quiet) as launcher:
         try:
             wait_until(lambda: len(commits(groups=args.groups)) >= 30)
+            time.sleep(args.wait_s)
             nodes = json.loads((folder / "nodes.json").read_text())
             last = {"group": args.groups - 1, "rank": args.ranks - 1}.items()
             starts = {it["name"]: events(folder, it["name"], "restored") for it in nodes}
