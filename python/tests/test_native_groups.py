@@ -15,7 +15,7 @@ import torch
 import libraries_script
 import native_script
 import shared_context_script
-from cluster import PATIENCE_S, Cluster, Machines
+from cluster import PATIENCE_S, Cluster, Machines, children, is_running
 from spareline import BatchId, torch_compat
 from test_faults import assert_identical
 from test_gpu_faults import OPTIONS, logged
@@ -40,7 +40,9 @@ def hosts_of(pids: set[int]) -> dict[str, int]:
     for pid in pids:
         with suppress(OSError, TypeError):  # It has just ended.
             variables = Path(f"/proc/{pid}/environ").read_text()
-            hosts[re.search("SPARELINE_NAME=(a-[0-9]+)", variables)[1]] = pid
+            # A successor that still waits has a pipe from its launcher.
+            if not os.readlink(f"/proc/{pid}/fd/0").startswith("pipe"):
+                hosts[re.search("SPARELINE_NAME=(a-[0-9]+)", variables)[1]] = pid
     return hosts
 
 
@@ -192,6 +194,20 @@ def test_a_for_loop_under_launchers_outlasts_a_pause_and_a_kill(tmp_path):
         after = slots(machines)
         assert after[1, 0][0] == before[1, 0][0] and after[0, 0] == before[0, 0]
         assert "Traceback" not in machines.output() and not machines.events("restore")
+
+
+def test_a_successor_imports_early_only_what_the_scripts_variables_cannot_have_changed(cluster):
+    options = "--groups 2 --hosts-per-group 2 --spares 1 --coordinators 1"
+    cluster.launch(f"{options} {OPTIONS}", HERE / "successor_script.py", cluster.out)
+    cluster.train(groups=2)
+    with restarting(cluster, 1, 1) as (_, pid):
+        os.kill(pid, SIGKILL)
+    mate = slots(cluster)[1, 0][1]
+    assert (cluster.out / f"early-{mate}").read_text() == "torch"
+    assert (cluster.out / f"early-{pid}").read_text() == ""
+    assert len(pids := children(cluster.launcher.pid)) > len(cluster.pids())
+    cluster.stop()
+    assert not any(map(is_running, pids))
 
 
 @pytest.mark.parametrize(

@@ -106,6 +106,12 @@ class NativeGroup(ReplicaGroup):
             raise GroupBroken(str(self.router.failure))
         return takes_pass
 
+    def note_warm(self) -> None:
+        """Has the launcher keep this host's next process ready."""
+        early = getattr(os.environ, "spareline_early_modules", ())
+        if modules := [name for name in torch_compat.SLOW_IMPORTS if name in early]:
+            launcher.report({"early_imports": {"arguments": sys.orig_argv[1:], "modules": modules}})
+
     def is_broken_after(self, error: BaseException | None) -> bool:
         if self._calls.may_have_failed() if error is None else _is_from_a_lost_rank(error):
             self._break(_LOST_RANK)

@@ -158,6 +158,9 @@ class ReplicaGroup:
         self.setup.settle(members.peers)
         return any(needs)
 
+    def note_warm(self) -> None:
+        """This process has ended its warm-up."""
+
     def is_broken_after(self, error: BaseException | None) -> bool:
         """Whether a lost rank may explain an exception. A `for` loop has only `None` to pass."""
         return self.router.failure is not None

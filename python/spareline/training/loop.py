@@ -493,6 +493,8 @@ class Loop:
         # A spare's workers keep an edit that is taken back before it gets a slot.
         self._feed.later_loads.refuse_edits()
         launcher.report("warm")
+        if (group := self.trainer.setup.group) is not None:
+            group.note_warm()
 
     def _resume_warmup(self, slot: Task.Prepare) -> None:
         self._stage, self._waiting = Stage.WARM_UP, slot

@@ -11,6 +11,7 @@ mod log;
 mod mirror;
 mod process;
 mod report;
+mod successor;
 mod terminal;
 
 use std::{

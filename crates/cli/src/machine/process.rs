@@ -20,6 +20,7 @@ use super::{
     environment::{HostPlace, Script, set_rank},
     log::Log,
     report::{Exception, Report},
+    successor::Successor,
 };
 use crate::exit::Exit;
 
@@ -53,6 +54,7 @@ pub struct Node {
     /// See [`Script::local_ranks`].
     local_ranks: u32,
     state: ProcessState,
+    successor: Option<Successor>,
 }
 
 /// What the latest process has reported.
@@ -147,6 +149,7 @@ impl Node {
             failing_since: None,
             life: Life::default(),
             state: ProcessState::Due(Instant::now()),
+            successor: None,
         }
     }
 
@@ -178,7 +181,12 @@ impl Node {
             spareline_node::check_path(&self.stdout.path)?;
             self.command.stdout(self.stdout.open_for_process()?);
         }
-        let child = self.command.stderr(self.stderr.open_for_process()?).spawn();
+        self.command.stderr(self.stderr.open_for_process()?);
+        // After a crash, what a successor has imported may be the very thing that is being repaired.
+        let is_planned = self.life.exit.and_then(|it| it.code()) == Some(RESTART_REQUIRED);
+        let ready =
+            self.successor.take().filter(|_| is_planned).and_then(|it| it.begin(&self.command));
+        let child = ready.map_or_else(|| self.command.spawn(), Ok);
         let child = child.map_err(|error| {
             let cause = format!("cannot start {}: {error}", self.command.get_program().display());
             Refusal::new(cause, "pass the interpreter that has spareline and torch as --python")
@@ -258,6 +266,10 @@ impl Node {
                 Report::Warm => {
                     (self.life.is_warm, self.failing_since) = (true, None);
                     self.has_been_warm = true;
+                }
+                Report::EarlyImports(imports) if self.listing.alive && !self.is_leaving => {
+                    // Without one, a restart only takes longer.
+                    self.successor = Successor::start(&mut self.command, &imports).ok().flatten();
                 }
                 Report::LacksData => self.life.lacks_data = true,
                 Report::Rank(rank) => set_rank(&mut self.command, rank, self.local_ranks),

@@ -7,11 +7,15 @@ use serde::Deserialize;
 use spareline_coordinator::admin::Client;
 use spareline_protocol::{Command, GroupId, ScriptActivity, ScriptError, Step};
 
+use super::successor::EarlyImports;
+
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Report {
     /// The process has got through the script's set-up and its warm-up pass.
     Warm,
+    /// It is likely to have to start over, so its successor is to be kept ready.
+    EarlyImports(EarlyImports),
     /// It cannot load a batch for that pass.
     LacksData,
     /// It has this rank, with which its successor is to start.
