@@ -11,7 +11,6 @@ import time
 import torch
 
 from spareline.cuda_graphs import graphs
-from spareline.gradients.stream import Event, SideStream
 
 # A GPU that is merely slow must not seem to wait. Few passes go this long without a collective.
 _STANDSTILL_S = 1.0
@@ -19,11 +18,12 @@ _STANDSTILL_S = 1.0
 
 class UnseenWaits:
     def __init__(self, gpu: torch.device) -> None:
-        self._training, self._side = torch.cuda.default_stream(gpu), SideStream(gpu)
-        with self._side.as_current():
+        self._training = torch.cuda.default_stream(gpu)
+        self._side = torch.cuda.Stream(gpu, priority=-1)
+        with torch.cuda.stream(self._side):
             # CUDA loads a kernel at its first launch, which may wait for one that spins.
             self._scratch = torch.zeros(1, device=gpu).add_(1)
-        self._probe: Event = None
+        self._probe: torch.cuda.Event | None = None
         self.note_progress()
 
     def note_progress(self) -> None:
@@ -39,7 +39,7 @@ class UnseenWaits:
         if self._probe is not None and self._probe.query():
             self._probe, self._alive_at = None, now
         if self._probe is None and now > self._alive_at + _STANDSTILL_S / 4:
-            with self._side.as_current():
+            with torch.cuda.stream(self._side):
                 self._scratch.add_(1)
-                self._probe = self._side.record()
+                self._probe = self._side.record_event()
         return now < self._alive_at + _STANDSTILL_S

@@ -1,28 +1,24 @@
 """How a rank of a sharded model joins the run, before its script builds the model."""
 
 import os
-import sys
 import time
 from datetime import timedelta
 from functools import partial
-from typing import Literal, NamedTuple, get_args
+from typing import NamedTuple
 
 import torch
 import torch.distributed as dist
 
 from spareline import launcher, timeouts, torch_compat
 from spareline._native import Task
-from spareline.connection import Connection, setting
+from spareline.connection import Connection
 from spareline.environment import set_variables
 from spareline.errors import ExitReason, RestartRequired, RunExit, refusal
 from spareline.gradients import ports, witness
 from spareline.parallel import objects, replica_group
 from spareline.parallel.backends import Backends
-from spareline.parallel.native_group import NativeGroup
-from spareline.parallel.replica_group import ReplicaGroup
+from spareline.parallel.kinds import ProcessGroups, kind_of_group
 from spareline.training.rendezvous_watch import SetupWatch
-
-ProcessGroups = Literal["proxy", "native"]
 
 
 class RunShape(NamedTuple):
@@ -70,7 +66,7 @@ def init_process_group(
             "torch.distributed is already initialized",
             "call spareline.init_process_group() once, in place of PyTorch's own",
         )
-    kind = _kind_of_group(process_groups or setting("PROCESS_GROUPS") or _default_kind())
+    kind = kind_of_group(process_groups)
     device = torch.device("cuda", device_id) if isinstance(device_id, int) else device_id
     if device is not None and device.type == "cuda":
         torch.cuda.set_device(device)
@@ -102,37 +98,6 @@ def init_process_group(
     objects.authenticate(group)
     group.init_default_group(backend, timeout)
     return RunShape(slot.groups, slot.ranks, slot.seed)
-
-
-def native_groups_for(feature: str) -> ProcessGroups:
-    """For a trainer whose recipe has this feature, which no proxy can serve."""
-    group = replica_group.current()
-    if (group is None and setting("PROCESS_GROUPS") != "proxy") or isinstance(group, NativeGroup):
-        return "native"
-    raise refusal(
-        f"{feature} needs native process groups, because it keeps a communicator or the memory of "
-        "other ranks",
-        'leave SPARELINE_PROCESS_GROUPS unset, or pass process_groups="native" to '
-        "spareline.init_process_group()",
-    )
-
-
-def _default_kind() -> ProcessGroups:
-    """Megatron's settings come later than its process groups, and most large ones need these."""
-    has_megatron = "megatron.core" in sys.modules
-    return "native" if has_megatron and torch_compat.HAS_NATIVE_GROUPS else "proxy"
-
-
-def _kind_of_group(process_groups: str) -> type[ReplicaGroup]:
-    if process_groups not in get_args(ProcessGroups):
-        raise refusal(
-            f"process_groups, or else SPARELINE_PROCESS_GROUPS, is {process_groups!r}",
-            f"choose one of {get_args(ProcessGroups)}",
-        )
-    if process_groups == "proxy":
-        return ReplicaGroup
-    torch_compat.check_native_groups()
-    return NativeGroup
 
 
 def _take_rank(connection: Connection, slot: Task.Prepare, is_rank_unread: bool) -> None:

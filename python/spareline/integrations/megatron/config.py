@@ -8,7 +8,7 @@ from megatron.core.optimizer import ChainedOptimizer, MegatronOptimizer
 
 from spareline.data.microbatches import OR_CONSTANT
 from spareline.errors import refusal
-from spareline.training.joining import native_groups_for
+from spareline.parallel.kinds import native_groups_for
 
 _LOSS_SCALE = "a loss scale would follow one group's gradients; train in bfloat16"
 _QUANTIZED = "quantized weights cannot be filled from their masters without a collective"

@@ -22,7 +22,7 @@ from torchtitan.models.common.moe.token_dispatcher import (
 from torchtitan.trainer import Trainer
 
 from spareline.errors import refusal
-from spareline.training.joining import ProcessGroups, native_groups_for
+from spareline.parallel.kinds import ProcessGroups, native_groups_for
 
 #: These keep a communicator, or the memory of other ranks.
 _NATIVE_MODULES: list[Any] = [
