@@ -12,7 +12,7 @@ from spareline.gradients.reduction import BackendAllReduce, OrderedExchange, Red
 
 
 class SilentLane:
-    rank, is_on_stream = 0, True
+    rank, is_on_stream, has_only_all_to_all = 0, True, False
 
     def __init__(self, size: int) -> None:
         self.size = size

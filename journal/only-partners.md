@@ -8,7 +8,7 @@ A run without zones had no stages at all, and its connect grew with the square o
 
 - A stage is a batch of sends and receives, only for blocks that are not empty. The report and the buffers travel the ways of the all-gather.
 - Ranges are fixed fractions of a slice. So a worker's *partners* do not depend on a slice's length, and are known when a round begins.
-- A new run of over 16 groups is cut into teams of up to 16, which are zones in the log like any other. A worker has 17 partners at 48 groups, and at most 47 at 480 with five groups out.
+- A new run of over 16 groups is cut into teams of up to 16, which are zones in the log like any other. A worker has at most 18 partners at 48 groups, 25 at 192 and 37 at 480, or 47 with five of those out.
 - NCCL connects two ranks at their first message. In a lane of over 16, Gloo now does the same: all addresses come from the store in one answer, and a worker connects to all of its partners at once.
 - Over Gloo each slice takes its next step as soon as its messages have come. Before, it moved one stage each time that a later slice began, so four buckets left most stages for after the pass.
 - Only its partners send the state to a returning worker.

@@ -3,10 +3,12 @@
 import socket
 import sys
 import time
+from contextlib import suppress
 from queue import SimpleQueue
 from threading import Thread
 
 _ALL_PROTOCOLS, _SOL_PACKET, _VNET_HEADER, _IGNORE_OUTGOING = 3, 263, 15, 23
+_FORCED_BUFFER, _BUFFER_BYTES = 33, 1 << 23
 
 
 def open_end(interface: str) -> socket.socket:
@@ -14,7 +16,11 @@ def open_end(interface: str) -> socket.socket:
     # With that header, frames of 64 KB pass whole, and so are few enough for Python.
     end.setsockopt(_SOL_PACKET, _VNET_HEADER, 1)
     end.setsockopt(_SOL_PACKET, _IGNORE_OUTGOING, 1)
-    end.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 26)
+    end.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
+    with suppress(PermissionError):
+        end.setsockopt(socket.SOL_SOCKET, _FORCED_BUFFER, _BUFFER_BYTES)
+    if end.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < _BUFFER_BYTES:
+        sys.exit(f"error: frames would be lost\n\nhint: set net.core.rmem_max to {_BUFFER_BYTES}")
     end.bind((interface, _ALL_PROTOCOLS))
     return end
 

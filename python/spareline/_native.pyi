@@ -129,7 +129,7 @@ class Peer:
     ip: str
     trainer_port: int
     incarnation: int
-    def __new__(cls, ip: str, trainer_port: int) -> Peer: ...
+    def __new__(cls, ip: str, trainer_port: int, incarnation: int = 0) -> Peer: ...
 
 @final
 class GroupMembers:

@@ -161,6 +161,8 @@ def train(out: Path, case: str) -> None:
         connect(self, store, rank, size, backends)
 
     Gloo.__init__ = connect_slowly
+    # As when a bucket is on its way at the kill. Otherwise the three might not connect at all.
+    Lane.hand_over = lambda *_: None
     if case == "moving":
         timeouts.GLOO_CONNECT_S = 0
     torch.manual_seed(0)

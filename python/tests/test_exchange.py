@@ -111,7 +111,9 @@ class Lane:
         #: The zone of each host, and that of each group's gradient.
         self.zones: list[str] | None = None
         self.gradient_zones: list[str] | None = None
-        self._peer, self._wire_dtype = peer, wire_dtype
+        #: By rank. A test that gives them incarnations lets survivors keep their connections.
+        self.peers = [peer] * hosts
+        self._wire_dtype = wire_dtype
 
     def announce(self, workers: list[int] | None = None) -> list[Roster]:
         size = len(self.hosts)
@@ -119,7 +121,7 @@ class Lane:
         rosters = []
         for rank, host in enumerate(self.hosts):
             own = [group for group, worker in enumerate(workers) if worker == rank]
-            members = [self._peer] * size, rank
+            members = self.peers[:size], rank
             round = 0, self.generation, self.step
             allotment = Allotment(size, workers, self.zones, self.gradient_zones)
             options = self.is_ordered, self.connected_in, self.stripe, allotment
@@ -945,6 +947,96 @@ def test_survivors_of_a_host_that_stands_still_send_the_same_gradients_again(
     for host in lane.hosts:
         host.is_cancelled = False
     lane.check(lane.exchange(rosters, body=None))
+
+
+def backend_of(host: Host) -> object:
+    return host.gradients._rounds._announced.lane._communicator._backend
+
+
+def with_incarnations(lane: Lane) -> Lane:
+    lane.peers = [Peer(it.ip, it.trainer_port, nth) for nth, it in enumerate(lane.peers)]
+    return lane
+
+
+def leave_out(lane: Lane, rank: int) -> tuple[Host, Peer]:
+    lane.generation += 1
+    if lane.zones:
+        lane.zones = lane.gradient_zones = lane.zones[:rank] + lane.zones[rank + 1 :]
+    return lane.hosts.pop(rank), lane.peers.pop(rank)
+
+
+@pytest.mark.parametrize("zones", [None, "aabb"])
+@pytest.mark.parametrize("zombie_sends", ["before", "meanwhile"])
+def test_survivors_keep_their_connections_and_take_nothing_from_a_zombie(
+    lane_of, request, zones, zombie_sends
+):
+    """The zombie has not heard of its eviction, and sends its whole gradient."""
+    lane = with_incarnations(lane_of(4))
+    if zones:
+        request.getfixturevalue("is_large")
+        lane.zones = lane.gradient_zones = list(zones)
+    lane.run_step()
+    backends, stale = list(map(backend_of, lane.hosts)), lane.announce()[1]
+    zombie, peer = leave_out(lane, 1)
+    has_launched, step = threading.Event(), lane.step
+
+    def send() -> Done:
+        zombie.compute(step, 1)
+        has_launched.set()
+        return zombie.gradients.exchange(stale)
+
+    def wake():
+        sending = pool.submit(send)
+        assert has_launched.wait(PATIENCE_S)
+        return sending
+
+    with ThreadPoolExecutor(1) as pool:
+        sending = wake() if zombie_sends == "before" else None
+        lane.run_step()
+        sending = sending or wake()
+        lane.run_step()
+        # It hears of its eviction, and closes its ends.
+        zombie.rosters.put(Roster((0, lane.generation, lane.step), None, None, [0], []))
+        assert isinstance(sending.result(PATIENCE_S), Done.Failed)
+    lane.run_step()
+    lane.is_ordered = False
+    lane.run_step(fill_with_ones)
+    lane.is_ordered = True
+    # The second generation comes before the hosts have met in the first.
+    leave_out(lane, 0)
+    lane.hosts[0].rosters.put(
+        Roster((0, lane.generation, lane.step), (lane.peers, 0), None, [0, 1], [0])
+    )
+    lane.generation += 1
+    lane.run_step()
+    assert list(map(backend_of, lane.hosts)) == backends[2:]
+
+    lane.hosts, lane.peers = [zombie, *lane.hosts], [peer, *lane.peers]
+    lane.generation, lane.zones, lane.gradient_zones = lane.generation + 1, None, None
+    lane.run_step()
+    assert not set(map(backend_of, lane.hosts)) & set(backends)
+
+
+def test_survivors_connect_anew_if_one_of_them_has_launched_anything(lane_of):
+    lane = with_incarnations(lane_of(3))
+    lane.run_step()
+    backends, early = list(map(backend_of, lane.hosts)), lane.hosts[0]
+    mesh_of_early, rosters = early.gradients._rounds._announced.lane._communicator, lane.announce()
+
+    def send() -> Done:
+        early.compute(lane.step, 0)
+        return early.gradients.exchange(rosters[0])
+
+    with ThreadPoolExecutor(1) as pool:
+        stuck, deadline = pool.submit(send), time.monotonic() + PATIENCE_S
+        while mesh_of_early._is_idle or early.gradients._rounds._announced.confirmed_at is None:
+            assert time.monotonic() < deadline
+            time.sleep(0.01)
+        leave_out(lane, 2)
+        rosters = lane.announce()
+        assert isinstance(stuck.result(PATIENCE_S), Done.Failed)
+    lane.check(lane.exchange(rosters))
+    assert not set(map(backend_of, lane.hosts)) & set(backends)
 
 
 def test_a_generation_that_has_ended_leaves_nothing_for_the_garbage_collector(lane_of):

@@ -1,10 +1,10 @@
 """The communicators between the hosts that have the same rank in different groups.
 
-A change of participants or an aborted exchange brings a new communicator, so an evicted host has no
-way into a later sum. It starts in the background as soon as the leader announces it. While a
-group is absent, the communicator that its return will need is started in advance, and the group
-gets the state over it. Starting one launches nothing on a GPU, so it needs no place in the order of
-launches.
+A change of participants or an aborted exchange brings a new lane, so an evicted host has no way
+into a later sum. It starts in the background as soon as the leader announces it, and keeps the
+former lane's connections where `mesh` finds that safe. While a group is absent, the communicator
+that its return will need is started in advance, and the group gets the state over it. Starting one
+launches nothing on a GPU, so it needs no place in the order of launches.
 """
 
 import math
@@ -21,7 +21,7 @@ from torch import Tensor
 from spareline._native import Peer, Roster, Tunnel
 from spareline.background import in_background
 from spareline.gradients import messages
-from spareline.gradients.mesh import Mesh
+from spareline.gradients.mesh import Legacy, Mesh
 from spareline.gradients.schedule import Schedule
 from spareline.parallel.backends import Backends, with_split_sizes
 from spareline.parallel.communicator import PeerLostError
@@ -68,6 +68,7 @@ class Lane:
         store_user: Hashable = None,
         *,
         reaches_all: bool = True,
+        legacy: Legacy | None = None,
     ) -> None:
         self.name, self.peers, self.rank, self.size = name, peers, rank, max(len(peers), 1)
         #: What the hosts agreed on in their latest exchange, or `None` before the first.
@@ -86,7 +87,7 @@ class Lane:
         if self.size > 1:
             backends = replace(backends, own_ip=peers[rank].ip)
             gpu = device if self._is_on_gpu else None
-            self._communicator = Mesh(name, peers, rank, backends, gpu, self._store_user)
+            self._communicator = Mesh(name, peers, rank, backends, gpu, self._store_user, legacy)
             self.reach(range(self.size * reaches_all))
 
     @classmethod
@@ -135,6 +136,29 @@ class Lane:
         may_be_nccl = self.is_on_stream or (self._may_use_nccl and not self.is_connected)
         return self.size > 1 and self.schedule is None and may_be_nccl
 
+    @property
+    def is_inherited(self) -> bool:
+        """Whether it has kept the connections of an earlier lane."""
+        return self._communicator is not None and self._communicator.is_inherited
+
+    @property
+    def has_only_all_to_all(self) -> bool:
+        """Other collectives would wait for hosts that have left. This may wait for the connect."""
+        mesh = self._communicator
+        if mesh is not None and mesh.may_inherit and mesh.is_connecting:
+            self.wait_until_connected()
+        return mesh is not None and mesh.has_other_ranks
+
+    def note_exchange(self, schedule: Schedule, generation: int) -> None:
+        """It has finished, and nothing is on its way."""
+        self.schedule, self.finished_in = schedule, generation
+        if self._communicator is not None:
+            self._communicator.note_exchange()
+
+    def hand_over(self, peers: Sequence[Peer]) -> Legacy | None:
+        mesh = self._communicator
+        return mesh.hand_over(peers) if mesh is not None and len(peers) > 1 else None
+
     def reach(self, ranks: Collection[int]) -> None:
         """Names the ranks that later calls involve. Each must name this one. It never waits."""
         if self._communicator is not None:
@@ -154,8 +178,10 @@ class Lane:
         sparse: Sparse | None = None,
     ) -> dist.Work | None:
         """If it is `sparse`, an `of` that is too short begins again after its end."""
-        if sparse is not None:
-            return self._send_messages((into, of, expected, sent), sparse)
+        if sparse is not None or self.has_only_all_to_all:
+            expected = expected or [len(into) // self.size] * self.size
+            sent = sent or [len(of) // self.size] * self.size
+            return self._send_messages((into, of, expected, sent), sparse or Sparse())
         arguments = with_split_sizes((into, of, list(expected), list(sent)), self.size)
         return self._launch(lambda group: group.alltoall_base, arguments, dist.AllToAllOptions())
 
@@ -231,8 +257,7 @@ class Lane:
     ) -> dist.Work | None:
         mesh = self._communicator
         assert mesh is not None
-        mesh.wait_until_reached()
-        with mesh.use() as group:
+        with mesh.launching() as group:
             sent = messages.launch(
                 group, mesh.ranks, arguments, sparse.tag, uses_nccl=mesh.uses_nccl
             )
@@ -246,8 +271,8 @@ class Lane:
         self, method: Callable[[Any], Any], arguments: tuple[object, ...], options: Any
     ) -> dist.Work | None:
         assert self._communicator is not None
-        self._communicator.wait_until_reached()
-        with self._communicator.use() as group:
+        assert not self.has_only_all_to_all
+        with self._communicator.launching() as group:
             # Otherwise NCCL would run it on a stream from PyTorch's pool, at normal priority.
             options.asyncOp = not self.is_on_stream
             work: dist.Work = method(group)(*arguments, options)
@@ -267,6 +292,8 @@ class Lanes:
         self._store_user = "lane", id(self)
         #: The hosts of the latest roster.
         self._known: Sequence[Peer] = []
+        #: The lane that the latest roster uses or keeps.
+        self._latest: Lane | None = None
 
     def follow(self, roster: Roster) -> Lane | None:
         """The lane of this roster's round, if the host takes part in that. It never waits."""
@@ -279,6 +306,10 @@ class Lanes:
         # Nobody exchanges during a sampled check, but the same communicator goes on after it.
         earlier = (key for key in self._open if key[:2] == (restore, roster.connected_in))
         kept = current or (next(earlier, None) if roster.connected_in < generation else None)
+        legacy, former = None, self._latest
+        # The backend's own all-reduce would need every rank of the former lane.
+        if former and roster.participants and current not in self._open and roster.is_ordered:
+            legacy = former.hand_over(roster.participants[0])
         for key in list(self._open):
             if key != kept and key[:2] != (restore, roster.next_generation):
                 self._open.pop(key).abort("its generation has ended")
@@ -289,7 +320,7 @@ class Lanes:
 
         if current and roster.participants and current not in self._open:
             peers, rank = roster.participants
-            lane = self._start(current, peers, rank, self._store_user)
+            lane = self._start(current, peers, rank, self._store_user, legacy)
             # If the first host fails, the others meet at the second.
             self._open_clients(peers[1:2], lane)
         size = self._open[kept].size if kept else 0
@@ -299,6 +330,7 @@ class Lanes:
             if following not in self._open:
                 # It may wait for long in the store, so it has a client of its own.
                 self._open_clients(everyone[:2], self._start(following, *roster.lane, None))
+        self._latest = self._open[kept] if kept else None
         return self._open[current] if current else None
 
     def following(self, roster: Roster) -> Lane | None:
@@ -308,13 +340,21 @@ class Lanes:
         return self._open.get((roster.round[0], roster.next_generation, identify(roster.lane[0])))
 
     def close(self) -> None:
+        self._latest = None
         while self._open:
             self._open.popitem()[1].abort("the host has left the run")
 
-    def _start(self, key: _Key, peers: list[Peer], rank: int, store_user: Hashable) -> Lane:
+    def _start(
+        self,
+        key: _Key,
+        peers: list[Peer],
+        rank: int,
+        store_user: Hashable,
+        legacy: Legacy | None = None,
+    ) -> Lane:
         name = "lane/{}/{}/{}".format(*key)
         options = self._backends, self._device, store_user
-        self._open[key] = Lane(name, peers, rank, *options, reaches_all=False)
+        self._open[key] = Lane(name, peers, rank, *options, reaches_all=False, legacy=legacy)
         return self._open[key]
 
     def _open_clients(self, peers: list[Peer], lane: Lane) -> None:

@@ -1,6 +1,11 @@
 """A lane's communicator, which in a large lane connects a host only to its partners.
 
 NCCL connects two ranks at their first message. `LazyGloo` gives Gloo the same habit.
+
+A new generation that adds no host keeps the lane's backend if **each of its hosts has finished the
+same exchanges on it, and has launched nothing since**. Every message between two of them has then
+been matched, so the next ones match too. They post nothing for a rank that has left, and no later
+lane gives that rank back. Whatever a fenced process still sends stays in its own connection.
 """
 
 import os
@@ -8,14 +13,14 @@ import threading
 import time
 import zlib
 from base64 import b64decode, b64encode
-from collections.abc import Collection, Hashable, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterator, Sequence
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from copy import copy
 from dataclasses import replace
 from functools import partial
 from ipaddress import ip_address
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 import torch.distributed as dist
@@ -26,11 +31,29 @@ from spareline.background import in_background
 from spareline.parallel.backends import Backend, Backends, Gloo, gather
 from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.waiter import Wait
+from spareline.tcp_store import store_of
 
 # Up to this size, Gloo connects every pair as it starts.
 _EAGER_HOSTS_MAX = 16
 _CONNECTS_AT_ONCE = 48
 _GREETING_TAG = 1 << 29
+
+
+class Legacy(NamedTuple):
+    """A backend that an earlier mesh has handed over."""
+
+    backend: Backend
+    #: The name of the mesh that made it, and how many exchanges this host has finished on it.
+    origin: str
+    exchanges: int
+    #: The backend's rank for each host of the new mesh.
+    ranks: Sequence[int]
+    #: Ends the backend, if the other hosts cannot go on with it.
+    retire: Callable[[], object]
+
+    @property
+    def claim(self) -> str:
+        return f"{self.origin}/{self.exchanges}"
 
 
 class Mesh(Communicator):
@@ -42,10 +65,17 @@ class Mesh(Communicator):
         backends: Backends,
         device: torch.device | None,
         store_user: Hashable,
+        legacy: Legacy | None = None,
     ) -> None:
         #: The backend's rank for each of `peers`.
         self.ranks: Sequence[int] = range(len(peers))
-        self._is_lazy = len(peers) > _EAGER_HOSTS_MAX
+        #: Whether the backend is an earlier mesh's, and whether it has other ranks than this one.
+        #: Both are false until the hosts have met.
+        self.is_inherited = self.has_other_ranks = False
+        self.may_inherit, self._legacy, self._peers = legacy is not None, legacy, peers
+        self._origin, self._exchanges, self._is_idle = name, 0, False
+        self._is_large = len(peers) > _EAGER_HOSTS_MAX
+        self._may_be_lazy = self._is_large or bool(legacy and isinstance(legacy.backend, LazyGloo))
         self._wanted: set[int] = set()
         self._reaching: list[Future[None]] = []
         super().__init__(name, peers[0], rank, len(peers), backends, device, None, store_user)
@@ -56,15 +86,63 @@ class Mesh(Communicator):
 
     def reach(self, ranks: Collection[int]) -> None:
         """Connects to these ranks in the background. Each of them must ask for this one too."""
-        if self._is_lazy and (new := set(ranks) - self._wanted - {self._rank}):
+        if self._may_be_lazy and (new := set(ranks) - self._wanted - {self._rank}):
             self._wanted |= new
             # The deadlines of a connect count from here.
             self.met_at = time.monotonic() if self.has_met else self.met_at
             self._reaching.append(in_background(self.name, partial(self._reach, new)))
 
-    def wait_until_reached(self) -> None:
+    @contextmanager
+    def launching(self) -> Iterator[dist.ProcessGroup]:
+        """As `use`, for a call that involves other hosts."""
         for each in self._reaching:
             each.result()
+        with self.use() as group:
+            self._is_idle = False
+            yield group
+
+    def note_exchange(self) -> None:
+        """All that this host has launched has ended well."""
+        self._exchanges += 1
+        self._is_idle = True
+
+    def hand_over(self, peers: Sequence[Peer]) -> Legacy | None:
+        """Gives the backend away, if that could serve these hosts. Call `abort` afterwards."""
+        places = {peer.incarnation: place for place, peer in enumerate(self._peers)}
+        if len(places) < self.size or not {each.incarnation for each in peers} <= places.keys():
+            return None
+        with self._lock:
+            # The hosts may not have met yet, if one generation follows another at once.
+            legacy, self._legacy, backend = self._legacy, None, self._backend
+            if backend is not None and self._is_idle and not (self.failure or self._users):
+                self.failure = PeerLostError("its generation has ended")
+                retire = partial(self._retire, backend)
+                legacy = Legacy(backend, self._origin, self._exchanges, self.ranks, retire)
+        if legacy is None:
+            return None
+        return legacy._replace(ranks=[legacy.ranks[places[each.incarnation]] for each in peers])
+
+    def _connect(
+        self, backends: Backends, device: torch.device | None, after: Communicator | None
+    ) -> None:
+        super()._connect(backends, device, after)
+        self._give_up_legacy()
+
+    def _meet(self) -> dist.Store:
+        """A host makes its claim before it arrives, so all find the same count afterwards."""
+        if (legacy := self._legacy) is not None:
+            with store_of(self._peers[0], lambda: self.failure is None, self._store_user) as client:
+                client.add(f"{self.name}/{legacy.claim}", 1)
+        return super()._meet()
+
+    def _take_legacy(self) -> Legacy | None:
+        with self._lock:
+            legacy, self._legacy = self._legacy, None
+        return legacy
+
+    def _give_up_legacy(self) -> None:
+        if (legacy := self._take_legacy()) is not None:
+            in_background(f"{self.name} legacy", legacy.retire)
 
     def _reach(self, ranks: Collection[int]) -> None:
         with suppress(PeerLostError), self.use():
@@ -80,12 +158,20 @@ class Mesh(Communicator):
     def _create(
         self, store: dist.Store, backends: Backends, device: torch.device | None
     ) -> Backend:
+        if (legacy := self._legacy) is not None and store.add(legacy.claim, 0) == self.size:
+            if self._take_legacy() is None:
+                raise PeerLostError("its generation has ended")
+            _, self._origin, self._exchanges, self.ranks, _ = legacy
+            self.has_other_ranks = self.ranks != list(range(legacy.backend.group.size()))
+            self.is_inherited = self._is_idle = True
+            return legacy.backend
+        self._give_up_legacy()
         if device is not None and backends.uses_nccl:
             # Single messages run on a stream of the backend's, and must not queue behind the pass.
             options = copy(backends.nccl_options or dist.ProcessGroupNCCL.Options())
             options.is_high_priority_stream = True
             backends = replace(backends, nccl_options=options)
-        elif self._is_lazy:
+        elif self._is_large:
             return LazyGloo(dist.PrefixStore("gloo", store), self._rank, self.size, backends)
         return super()._create(store, backends, device)
 

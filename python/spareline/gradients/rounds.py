@@ -175,7 +175,9 @@ class Round:
         if not self._report.stale:
             # The host stores a block that it was shown only once as it saw it.
             self._buffer.show_final(self._show)
-            self.lane.schedule, self.lane.finished_in = self._report.schedule, self.roster.round[1]
+            if self.lane.is_inherited:  # It says nothing about how long a connect takes.
+                self.strain = None
+            self.lane.note_exchange(self._report.schedule, self.roster.round[1])
             self.is_finished = True
             self.waited_s = time.monotonic() - (self.confirmed_at or time.monotonic())
         return self._report

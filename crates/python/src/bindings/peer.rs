@@ -16,8 +16,9 @@ pub struct Peer {
 #[pymethods]
 impl Peer {
     #[new]
-    fn new(ip: String, trainer_port: u16) -> Self {
-        Self { ip, trainer_port, incarnation: 0 }
+    #[pyo3(signature = (ip, trainer_port, incarnation = 0))]
+    fn new(ip: String, trainer_port: u16, incarnation: u64) -> Self {
+        Self { ip, trainer_port, incarnation }
     }
 }
 

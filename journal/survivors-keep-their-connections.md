@@ -1,0 +1,28 @@
+# Survivors keep their connections
+
+**The problem.** Every change of the groups started a new communicator for each lane. NVIDIA has measured 1.2 to 1.5 s for that, and 1.5 to 2 s more at its first use.
+Yet with 16 micro-batches nothing is on its way between the groups for most of a step, and the survivors' connections are as good as before.
+
+**The danger.** NCCL matches messages only by their order. If one survivor has launched a send and its peer has not, the next round's receive takes the old bytes. And a fenced process may wake and send.
+
+**The rule.** A generation that adds no host keeps the backend if each of its hosts has finished the same number of exchanges on it, and has launched nothing since.
+Each host adds its claim to a counter in the store before it arrives there, so all find the same count, at the cost of two more requests. Otherwise all start a new communicator, as before.
+The kept lane exchanges by [sends and receives](only-partners.md), and posts none for a rank that has left. A host that returns is never given its old rank, so a zombie's bytes have no receive to match.
+
+| Option | Verdict |
+|---|---|
+| **Keep the communicator if all are idle** | Chosen. One rule serves NCCL and Gloo. |
+| Keep it also in mid-exchange, and tag each message with its generation | Only Gloo has tags. NCCL's kernels that wait for the lost rank end only by a revoke, which ends the communicator. |
+| A communicator for each pair, so that a fault ends only the lost worker's | The other pairs are also left with unmatched messages, since each stage waits for the one before. |
+| Let the leader decide | It does not know what a backward pass has launched, and a vote would cost a round through the log. |
+| Keep it only if a host has left | Built first. When the main group is lost, a second generation of the same hosts follows within 0.1 s, and started a new communicator after all. |
+
+Tests freeze a worker before its send and just after launching it, on real processes over Gloo and on the fake GPU. They wake it, let it rejoin, and compare the weights.
+
+## What is left
+
+- **A fault during the backward pass of the last micro-batch still starts a new communicator.** With one micro-batch that is most faults.
+- **A return on NCCL still connects while all wait.** The communicator starts in the background, but NCCL connects each pair at its first message, which is in the transfer.
+  An earlier message would be a kernel outside the agreed order of launches, and could deadlock with a group's own collectives.
+- In a lane with stages, the ranges move when a host leaves, so a few workers get new partners. NCCL connects those at their first message.
+- `reduction = "backend"` needs all ranks of a communicator, and always starts a new one.
