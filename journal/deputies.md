@@ -15,7 +15,7 @@ Calling user code again and undoing it had caused more bugs than any other mecha
 | **Each rank of the main group tells its lane's two deputies** | Chosen. The log answers only if that message is lost, the main group is lost, or the run is paused. |
 
 The limit for a hook that only logs was 2 ms a step. `benchmarks/logging_hook.py` takes turns between such a hook and an idle one within one run.
-With three groups on four cores of a crowded machine, and a development build, the median step grew by 0.75 ms and the mean by 0.92 ms.
+With three groups on four cores of a crowded machine, and a development build, the median step grew by 0.75, 0.56 and 0.61 ms in three runs, and the mean by 0.92, 0.31 and 0.46 ms.
 
 ## What the first sketch lacked
 
