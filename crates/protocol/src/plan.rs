@@ -188,11 +188,19 @@ impl SettingsVersion {
         Some(names.filter(|it| Settings::is_optional(it)).cloned().collect())
     }
 
-    /// A copy that has nothing but those names.
+    /// The largest [`Settings::sum_bytes`] of any rank, or 0 until a host has reported.
+    pub fn sum_bytes_max(&self) -> u64 {
+        self.by_rank.iter().map(|(_, settings)| settings.sum_bytes).max().unwrap_or(0)
+    }
+
+    /// A copy that has nothing but those names and that size.
     pub fn outline(&self) -> Self {
         let by_rank = self.optional_names().map(|names| {
             let values = names.into_iter().map(|it| (it, String::new())).collect();
-            (Vec::new(), Settings { values, ..Settings::default() })
+            (
+                Vec::new(),
+                Settings { values, sum_bytes: self.sum_bytes_max(), ..Settings::default() },
+            )
         });
         Self { after: self.after, by_rank: Vec::from_iter(by_rank) }
     }

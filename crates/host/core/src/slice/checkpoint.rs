@@ -5,6 +5,9 @@
 //! leader expects to choose. A prefetch is never reported as state, and counts only if the log then
 //! names that same checkpoint. Meanwhile the host keeps asking its lane for a live copy, and the
 //! first chunk of one ends the prefetch.
+//!
+//! A sharded model's host joins before its trainer builds the model and warms up. The shards wait in host
+//! memory meanwhile.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -18,7 +21,14 @@ use crate::{io::Effect, view::ClusterView};
 /// that one is read while another is installed.
 const WINDOW_BYTES: u64 = 32 << 20;
 const WINDOW_SHARDS_MAX: usize = 8;
+/// So many gradients' worth of shards may wait for a trainer that warms up. A returning host may take as
+/// much memory, and Adam's state has three.
+const EARLY_GRADIENTS: u64 = 4;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+fn window(shard_bytes: u64) -> usize {
+    ((WINDOW_BYTES / shard_bytes.max(1)) as usize).clamp(2, WINDOW_SHARDS_MAX)
+}
 
 /// The leader's latest word on where the shards of a checkpoint are.
 #[derive(Debug, Default)]
@@ -59,13 +69,26 @@ pub struct Load {
     /// Each request remembers the holders that the leader had confirmed when it was sent.
     requests: Fetcher<ShardId, Vec<Peer>>,
     arrived: Vec<Bytes>,
+    /// How many of those came while the trainer was warming up, and their size.
+    early: (usize, u64),
     /// The shards that have arrived or are installed.
     fetched: BTreeSet<ShardId>,
 }
 
 impl Load {
     pub fn new(of: StateId) -> Self {
-        Self { of, requests: Fetcher::new(), arrived: Vec::new(), fetched: BTreeSet::new() }
+        let (arrived, fetched) = (Vec::new(), BTreeSet::new());
+        Self { of, requests: Fetcher::new(), arrived, early: (0, 0), fetched }
+    }
+
+    /// Call this while the trainer cannot install anything. Shards that fit then leave the window.
+    pub fn set_aside(&mut self, view: &ClusterView) {
+        let (count, bytes) = &mut self.early;
+        while let Some(size) = self.arrived.get(*count).map(|it| it.len() as u64)
+            && *bytes + size <= EARLY_GRADIENTS.saturating_mul(view.logged_sum_bytes())
+        {
+            (*count, *bytes) = (*count + 1, *bytes + size);
+        }
     }
 
     pub fn request(
@@ -87,9 +110,8 @@ impl Load {
         let turn = view.slot().map_or(0, |slot| slot.group.index());
         let (later, first) = sources.split_at(turn % sources.len().max(1));
         for source in first.iter().chain(later) {
-            let window = (WINDOW_BYTES / source.shard.size_bytes.max(1)) as usize;
-            let busy = self.requests.in_flight() + self.arrived.len();
-            if now < self.requests.ready_at() || busy >= window.clamp(2, WINDOW_SHARDS_MAX) {
+            let busy = self.requests.in_flight() + self.arrived.len() - self.early.0;
+            if now < self.requests.ready_at() || busy >= window(source.shard.size_bytes) {
                 return;
             }
             let id = source.shard.id;
@@ -116,8 +138,12 @@ impl Load {
         }
     }
 
+    /// At most a window's worth, because the leader times each task.
     pub fn take_installable(&mut self) -> Vec<Bytes> {
-        std::mem::take(&mut self.arrived)
+        let count = self.arrived.first().map_or(0, |it| window(it.len() as u64));
+        let count = if self.early.0 == 0 { self.arrived.len() } else { count.min(self.early.0) };
+        self.early.0 = self.early.0.saturating_sub(count);
+        self.arrived.drain(..count).collect()
     }
 
     /// The digest that the state must have, or `None` until every shard is installed.
@@ -138,10 +164,10 @@ impl Load {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::Step;
+    use spareline_protocol::{Chunk, RunId, Settings, SettingsVersion, Step};
 
     use super::*;
-    use crate::testing::{SLOT, ms, shard, view};
+    use crate::testing::{SLOT, ms, peer, shard, spec, view};
 
     #[test]
     fn a_shard_is_requested_again_when_the_leader_gives_up_on_a_holder() {
@@ -155,5 +181,30 @@ mod tests {
             out.len()
         };
         assert_eq!([&[1][..], &[1, 2], &[2], &[2]].map(requests), [1, 0, 1, 0]);
+    }
+
+    #[test]
+    fn four_gradients_of_shards_wait_for_a_trainer_that_warms_up() {
+        let by_rank = vec![(Vec::new(), Settings { sum_bytes: 5, ..Settings::default() })];
+        let version = SettingsVersion { after: Step(0), by_rank }.outline();
+        let mut view = ClusterView::new(peer(0), None);
+        view.join(RunId(1), Box::new(spec()), vec![version], &mut Vec::new());
+        let source = |index| {
+            let mut source = shard(20, &[1]);
+            source.shard.id.chunk = Chunk { index, of: 40 };
+            source
+        };
+        let locations = ShardLocations::new(RestoreId(0), (0..40).map(source).collect());
+        let mut load = Load::new(view.state_id(SLOT.rank, Step(20)));
+        for _ in 0..40 {
+            let mut out = Vec::new();
+            load.set_aside(&view);
+            load.request(ms(0), &view, &locations, &mut out);
+            for effect in out {
+                let Effect::Fetch(source) = effect else { panic!("it only fetches") };
+                load.on_fetched(ms(0), source.shard.id, Some(vec![0].into()));
+            }
+        }
+        assert_eq!([(); 5].map(|()| load.take_installable().len()), [8, 8, 4, 8, 0]);
     }
 }

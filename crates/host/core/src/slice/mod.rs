@@ -510,6 +510,9 @@ impl Slice {
         if self.prefetch.as_ref().map(|load| load.of) != expected {
             self.prefetch = expected.map(Load::new);
         }
+        if let Some(prefetch) = self.prefetch.as_mut().filter(|_| self.memory.is_none()) {
+            prefetch.set_aside(view);
+        }
         if let (Some(load), locations) = self.load() {
             load.request(now, view, locations, out);
         }
