@@ -14,8 +14,8 @@ pub struct Round {
     pub restore: RestoreId,
     /// The generation that gradients and votes of this round must carry.
     pub generation: Generation,
-    /// The generation whose communicators the lanes use. It is an earlier one after a sampled check,
-    /// which neither interrupts an exchange nor changes the participants.
+    /// The generation whose communicators the lanes use. It is an earlier one after a sampled check or the
+    /// check of a replay's last step, which neither interrupt an exchange nor change the participants.
     pub connected_in: Generation,
     /// The step to compute. The run's state is at the step before it.
     pub step: Step,

@@ -439,9 +439,13 @@ impl RunState {
 
     fn apply_review(&mut self, review: Review, membership: Membership, out: &mut Vec<Change>) {
         let (step, review) = (self.position.next(), self.reviews.note_controls(review));
-        // A sample follows every host's vote, and a round of checks exchanges nothing.
+        // A round of checks exchanges nothing, and a sample follows every host's vote.
         let is_sampling = self.is_only_for_checks() && self.connected_in < self.generation;
-        let are_lanes_idle = is_sampling || matches!(review, Review::Sample { .. });
+        // So does the check of a replay's last step, whose lanes have connected during the replay.
+        let is_replayed = self.sum_handling().is_load() && !self.is_only_for_checks();
+        let are_lanes_idle = is_sampling
+            || matches!(review, Review::Sample { .. })
+            || is_replayed && matches!(review, Review::Check(_));
         let (participants, connected_in) = (self.participants.clone(), self.connected_in);
         self.reviews.has_repeated_passes |=
             self.is_repeating_passes() && matches!(review, Review::Close { .. });
