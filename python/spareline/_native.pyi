@@ -276,6 +276,11 @@ class Task:
         __match_args__ = ("roster",)
         roster: Roster
 
+    class Gather(Task):
+        __match_args__ = ("roster", "share")
+        roster: Roster
+        share: SumShare
+
     class Connect(Task):
         __match_args__ = ("roster",)
         roster: Roster
@@ -362,6 +367,9 @@ class Done:
     class Unreachable(Done):
         def __init__(self, incarnations: Sequence[int]) -> None: ...
 
+    class Gathered(Done):
+        def __init__(self, total: Bytes) -> None: ...
+
     class Connected(Done): ...
     class Sent(Done): ...
 
@@ -373,6 +381,11 @@ class Done:
 
     class OutOfStep(Done): ...
     class Failed(Done): ...
+
+@final
+class SumShare:
+    def blocks(self) -> list[tuple[int, Bytes]]: ...
+    def is_sum(self, total: Bytes) -> bool: ...
 
 @final
 class Options:

@@ -20,6 +20,8 @@ _PROMISED_S = 30.0
 GLOO_CONNECT_S = 0.6 * _PROMISED_S
 #: A transfer's connect is never waited for beyond this. The group can resync in chunks instead.
 TRANSFER_CONNECT_MAX_S = 0.8 * _PROMISED_S
+#: A replay waits this long for a gather to move, and then does without the lane's communicator.
+GATHER_S = TRANSFER_CONNECT_MAX_S
 #: Every survivor sees a peer's death as a broken collective. To report that at once would have them
 #: all evicted, so they first give the leader time to find the culprit.
 VERDICT_S = 10.0

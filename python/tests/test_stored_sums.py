@@ -1,10 +1,12 @@
 """A restore applies stored sums, so it needs neither deterministic kernels nor the same code."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 
 from cluster import Cluster, lines
+from cluster.run import SCRIPT
 
 OPTIONS = "--groups 2 --stored-sums sync"
 
@@ -59,6 +61,24 @@ def test_one_copy_is_enough_and_a_step_without_any_is_redone(cluster: Cluster):
     cluster.start(options, "--noisy")
     cluster.train(groups=2)
     assert {it["rolled_back_to"] for it in cluster.events("plan")} == {2}
+    assert all(len(found) == 1 for found in digests(cluster).values())
+
+
+def test_a_replay_gathers_its_sums_and_does_without_that_after_any_fault(cluster: Cluster):
+    options = "--groups 3 --min-groups 2 --stored-sums sync --checkpoint-every 0"
+    script = Path(__file__).with_name("gather_script.py"), SCRIPT, cluster.out, "--noisy"
+    cluster.launch(options, *script)
+    cluster.train(groups=3, steps=20)
+    cluster.black_out()
+    for step, fault in (5, "flip"), (9, "kill"), (15, "dead path"), ("last", "dead path"):
+        (cluster.out / f"{step}.fault").write_text(fault)
+    cluster.launch(options, *script)
+    cluster.train(groups=3)
+    cluster.stop()
+    gathered = {step for step, is_whole in lines(cluster.out / "gathers.jsonl") if is_whole}
+    assert gathered >= {4, 6, 8, 14} and gathered.isdisjoint({5, 15})
+    assert not list(cluster.out.glob("*.fault")) and not cluster.events("plan")
+    assert len(cluster.events("fenced", "c0")) == 1
     assert all(len(found) == 1 for found in digests(cluster).values())
 
 

@@ -44,6 +44,7 @@ pub use crate::{
     origin::read_origin,
     piece::{PIECES_KEY, Piece, pieces},
     shard_store::{ShardStore, ShardStoreEvent, check_local},
+    sum_file::checksum as stored_block_checksum,
     sum_store::SumStore,
     transfer::{check_remote, fetch_remote},
 };

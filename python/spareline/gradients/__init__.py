@@ -14,6 +14,7 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `ports`, which finds the host whose port is dead or slow when an exchange is late.
 - `stream`, on which all of this runs, and `sum_buffer`, which holds the result until its commit.
 - `transfer`, which sends the state and that sum to a returning group, after the exchange.
+- `gather`, which puts a replayed step's sum together from the hosts' shares.
 - `views`, through which each parameter's gradient goes into that buffer and comes out of it.
 
 `marks` takes the checksums by which a check sees that `grad` has changed after the backward pass.

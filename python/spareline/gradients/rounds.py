@@ -244,11 +244,13 @@ class Rounds:
         self._settings, self._backends, self.host = settings, backends, host
         self._device = settings.buffer.device
         self._lanes, self._worker = Lanes(backends, self._device), Worker()
-        #: Guards the next three fields, and is notified when they change.
+        #: Guards the next four fields, and is notified when they change.
         self._changed = threading.Condition()
         self._roster: Roster | None = None
         #: This host's part in that roster, if it has one.
         self._announced: Round | None = None
+        #: The lane of that roster's round, if this host takes part in it.
+        self._lane: Lane | None = None
         self._is_closed = False
         #: The round that has the buffer. It may have been called off.
         self._active: Round | None = None
@@ -302,6 +304,12 @@ class Rounds:
         if round.lane.is_connecting and not round.lane.is_untried_nccl:
             in_background("connect watch", partial(self._watch_gloos_connect, round))
         return self._activate(round)
+
+    def lane_of(self, roster: Roster) -> Lane | None:
+        """The lane of this roster's round, unless that is over."""
+        self.wait_for(lambda latest: latest.round == roster.round)
+        with self._changed:
+            return self._lane if self._roster and self._roster.round == roster.round else None
 
     def next_lane(self, roster: Roster) -> Lane | None:
         """The lane for this roster's transfer, unless that has been cancelled."""
@@ -413,7 +421,7 @@ class Rounds:
             self._announce(Round(roster, lane, self._settings, self._worker, self.host))
         elif is_new or (self._announced is not None and self._announced.lane is not lane):
             self._announce(None)
-        self._roster = roster
+        self._roster, self._lane = roster, lane
         self._changed.notify_all()
 
     def _announce(self, round: Round | None) -> None:

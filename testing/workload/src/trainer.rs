@@ -105,7 +105,11 @@ impl Trainer {
                 let (before, after) = self.state.slice.write().apply(&sum);
                 Done::Applied { before, after }
             }
-            Task::Exchange { .. } | Task::Connect(_) | Task::Send { .. } | Task::Receive(_) => {
+            Task::Exchange { .. }
+            | Task::Gather { .. }
+            | Task::Connect(_)
+            | Task::Send { .. }
+            | Task::Receive(_) => {
                 unreachable!("the layout does not ask for it")
             }
         };

@@ -84,9 +84,9 @@ impl ActivityTracker {
         let restarts_clock = match self.doing {
             // An exchange on a slow link may take long, and so may making many connections. They are
             // stalled only when no collective ends. A sender counts them only while it connects.
-            Doing::Task(Job::Exchange(..) | Job::Rendezvous(_) | Job::Send(_)) => {
-                progress.collectives > self.progress.collectives
-            }
+            Doing::Task(
+                Job::Exchange(..) | Job::Gather(..) | Job::Rendezvous(_) | Job::Send(_),
+            ) => progress.collectives > self.progress.collectives,
             // A pass that another group has held up must get the time to finish.
             Doing::Task(Job::Compute(..)) => {
                 progress.waits_for_lane != self.progress.waits_for_lane
@@ -185,7 +185,7 @@ impl ActivityTracker {
             (Some((ScriptPhase::UserCode, elapsed)), _) => (HostPhase::UserCode, elapsed, None),
             (Some((ScriptPhase::LoadBatch, elapsed)), _) => (HostPhase::LoadBatch, elapsed, None),
             (None, Doing::Waiting((phase, blocker))) => (phase, own_time, blocker),
-            (None, Doing::Task(Job::Exchange(..))) => {
+            (None, Doing::Task(Job::Exchange(..) | Job::Gather(..))) => {
                 (HostPhase::Reduce, own_time, Some(Blocker::Peers))
             }
             (None, Doing::Task(Job::Compute(..))) if self.progress.waits_for_lane => {
@@ -224,7 +224,7 @@ fn phase_of(job: Job) -> HostPhase {
         Job::Apply(_) => HostPhase::Update,
         Job::Compute(..) => HostPhase::Compute,
         Job::Repeat(..) => HostPhase::UserCode,
-        Job::Exchange(..) => HostPhase::Reduce,
+        Job::Exchange(..) | Job::Gather(..) => HostPhase::Reduce,
         Job::Connect(_) | Job::Send(_) | Job::Receive(_) => HostPhase::Transfer,
     }
 }

@@ -86,6 +86,11 @@ impl Blocks {
         (self.first_reducer + self.reducers) % self.hosts
     }
 
+    /// The size of all blocks together.
+    pub fn bytes(&self) -> usize {
+        self.floats * 4 + self.carried_bytes
+    }
+
     /// The size of the largest block.
     pub fn bytes_max(&self) -> usize {
         (0..self.count()).map(|block| self.range(block).len()).max().unwrap_or(0)

@@ -75,6 +75,11 @@ pub enum Task {
     Send { roster: Box<Roster>, sum: Bytes },
     /// Overwrite the state with what the participants send. Gives `Received` or `Failed`.
     Receive(Box<Roster>),
+    /// In a replay, put the round's stored sum together from all participants' shares. Only a trainer that
+    /// [wants transfers](Layout::wants_transfer) gets this. Gives `Gathered` or `Failed`.
+    ///
+    /// It must end by itself if a peer never comes, and may show progress until then.
+    Gather { roster: Box<Roster>, share: SumShare },
     /// Run the optimizer on the sum of a committed step. Gives `Applied`.
     ///
     /// During a resync the host has only some chunks of the state, and `whole` is false. So the
@@ -156,6 +161,8 @@ pub enum Done {
     Overflowed,
     /// The exchange has failed, and a probe of the trainer's own network did not reach these peers.
     Unreachable(Vec<Incarnation>),
+    /// The whole sum. The trainer has checked it with [`SumShare::is_sum`].
+    Gathered(Bytes),
     Connected,
     Sent,
     Received {
@@ -189,6 +196,37 @@ pub struct Roster {
     /// Set if the host will read only these bytes of the sum, which it stores. A trainer with a
     /// device may then leave the rest there. Only an announced roster has this.
     pub stripe: Option<Vec<Range<usize>>>,
+}
+
+/// What one host brings to a [`Task::Gather`]. The shares usually cover each block once.
+#[derive(Clone, Debug)]
+pub struct SumShare {
+    /// Any file of the sum. A block's checksum covers its step, generation and rank.
+    pub file: spareline_protocol::SumFile,
+    /// The place of each of the sum's blocks.
+    pub ranges: Vec<Range<usize>>,
+    pub logged_checksum: u32,
+    /// By their numbers.
+    pub blocks: Vec<(usize, Bytes)>,
+}
+
+impl SumShare {
+    pub fn sum_bytes(&self) -> usize {
+        self.ranges.last().map_or(0, |it| it.end)
+    }
+
+    /// Whether these bytes are the sum that the log names, given the function for a stored block's checksum.
+    pub fn is_sum(
+        &self,
+        bytes: &[u8],
+        checksum: fn(spareline_protocol::SumFile, u32, &[u8]) -> u32,
+    ) -> bool {
+        let of_block =
+            |(nth, range): (_, &Range<_>)| checksum(self.file, nth, &bytes[range.clone()]);
+        bytes.len() == self.sum_bytes()
+            && (0..).zip(&self.ranges).map(of_block).fold(0, u32::wrapping_add)
+                == self.logged_checksum
+    }
 }
 
 /// The result of a trainer's own exchange. It is the same on every participant of the lane.
@@ -279,7 +317,8 @@ pub struct Layout {
     /// steps to some of the chunks may then fail its digest check each time, so after a failed
     /// resync it asks for the state in one piece.
     pub update_may_span_chunks: bool,
-    /// The trainer's own network is much faster than the host's, so the state should come over that.
+    /// The trainer's own network is much faster than the host's, so the state and a replay's sums should come
+    /// over that.
     pub wants_transfer: bool,
     /// For the leader, if the host joined before building its model.
     pub built: Option<BuiltModel>,

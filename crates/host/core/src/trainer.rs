@@ -24,6 +24,7 @@ pub enum Job {
     /// What follows this step, in this handover of it.
     Repeat(Step, u32),
     Exchange(Generation, Step),
+    Gather(Generation, Step),
     Apply(Step),
     /// The tasks of the transfer that uses the communicator of this generation.
     Connect(Generation),

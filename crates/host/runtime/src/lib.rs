@@ -40,7 +40,7 @@ pub use progress::Progress;
 pub use snapshotter::Snapshotter;
 pub use spareline_host_core::{
     Allotment, Done, GroupMembers, Layout, Order, Purpose, Reduced, Roster, ScriptPhase, Stage,
-    StepRole, Sum, Task, TieNews, Turn,
+    StepRole, Sum, SumShare, Task, TieNews, Turn,
 };
 pub use summary::summarize;
 pub use task_queue::{Cancel, Next, Rosters, RunResult};

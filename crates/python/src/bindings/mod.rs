@@ -59,7 +59,7 @@ mod _native {
         sigterm::{catch_sigterm, has_caught_sigterm, release_sigterm},
         snapshot::{Snapshot, View},
         sync_tree,
-        task::{Assignment, BuiltModel, Done, GroupMembers, Origin, Task},
+        task::{Assignment, BuiltModel, Done, GroupMembers, Origin, SumShare, Task},
         tensors::{Sum, read_shard},
         worker::take_sigterm_only_from_parent,
     };

@@ -74,6 +74,10 @@ pub enum Task {
     Exchange {
         roster: Roster,
     },
+    Gather {
+        roster: Roster,
+        share: SumShare,
+    },
     Connect {
         roster: Roster,
     },
@@ -164,6 +168,9 @@ pub enum Done {
     Unreachable {
         incarnations: Vec<u64>,
     },
+    Gathered {
+        total: Bytes,
+    },
     Connected {},
     Sent {},
     Received {
@@ -178,6 +185,26 @@ pub enum Done {
     },
     OutOfStep {},
     Failed {},
+}
+
+/// See [`host::SumShare`].
+#[pyclass(frozen, from_py_object, module = "spareline._native")]
+#[derive(Clone)]
+pub struct SumShare(host::SumShare);
+
+#[pymethods]
+impl SumShare {
+    /// Each block, with its offset in the sum.
+    fn blocks(&self) -> Vec<(usize, Bytes)> {
+        let placed =
+            |(block, it): &(usize, bytes::Bytes)| (self.0.ranges[*block].start, Bytes(it.clone()));
+        self.0.blocks.iter().map(placed).collect()
+    }
+
+    /// Whether these bytes have the logged checksum.
+    fn is_sum(&self, py: Python<'_>, total: Bytes) -> bool {
+        py.detach(|| self.0.is_sum(&total.0, spareline_store::stored_block_checksum))
+    }
 }
 
 /// What a host that joined before building its model tells the leader afterwards.
@@ -365,6 +392,9 @@ impl Task {
             host::Task::Exchange { roster, .. } => {
                 Self::Exchange { roster: Roster::new(&roster, own) }
             }
+            host::Task::Gather { roster, share } => {
+                Self::Gather { roster: Roster::new(&roster, own), share: SumShare(share) }
+            }
             host::Task::Connect(roster) => Self::Connect { roster: Roster::new(&roster, own) },
             host::Task::Send { roster, sum } => {
                 Self::Send { roster: Roster::new(&roster, own), total: Bytes(sum) }
@@ -469,6 +499,7 @@ impl From<Done> for host::Done {
             Done::Unreachable { incarnations } => {
                 Self::Unreachable(incarnations.into_iter().map(protocol::Incarnation).collect())
             }
+            Done::Gathered { total } => Self::Gathered(total.0),
             Done::Connected {} => Self::Connected,
             Done::Sent {} => Self::Sent,
             Done::Received { digest, expected, state_bytes, total } => Self::Received {

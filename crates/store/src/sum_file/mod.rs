@@ -15,6 +15,7 @@ use self::format::{Index, drop_pages};
 pub use self::unindexed::encode as encode_unindexed;
 pub use self::{
     format::Slots,
+    format::checksum,
     writer::{OpenFile, erase_footer},
 };
 

@@ -49,7 +49,9 @@ impl Trainer {
                 is_last_batch: false,
             },
             // A stub has no network of its own, so its group falls back to a resync.
-            Task::Connect(_) | Task::Send { .. } | Task::Receive(_) => Done::Failed,
+            Task::Gather { .. } | Task::Connect(_) | Task::Send { .. } | Task::Receive(_) => {
+                Done::Failed
+            }
             Task::Exchange { .. } => {
                 Done::Exchanged(Reduced { sum: Bytes::from_static(&SUM), ..Reduced::default() })
             }

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// It leaves out most of the ballast, which is the same in every sum.
-fn checksum(file: SumFile, block: u32, bytes: &[u8]) -> u32 {
+pub(super) fn checksum(file: SumFile, block: u32, bytes: &[u8]) -> u32 {
     let tag = mix(mix(file.step.0) ^ file.generation.0) ^ u64::from(block);
     let words = bytes[..bytes.len().min(WORDS_BYTES_MAX)].as_chunks().0.iter();
     words.fold(mix(tag), |hash, &word| mix(hash ^ u64::from(u32::from_le_bytes(word)))) as u32

@@ -28,6 +28,8 @@ const POLL: Duration = ms(100);
 /// A trainer aborts the collectives of a group that has changed once they stand still for this
 /// long.
 const STANDSTILL: Duration = ms(500);
+/// As in the Python package.
+const GATHER_WAIT: Duration = secs(24);
 
 fn changes_state(task: &Task) -> bool {
     matches!(
@@ -71,6 +73,9 @@ pub(super) fn is_same_call(one: &Task, other: &Task) -> bool {
         (Task::Repeat { step: a, members: m, .. }, Task::Repeat { step: b, members: n, .. }) => {
             (a, m.version) == (b, n.version)
         }
+        (Task::Gather { roster: a, .. }, Task::Gather { roster: b, .. }) => {
+            (a.round.generation, a.round.step) == (b.round.generation, b.round.step)
+        }
         (Task::Apply { step: a, .. }, Task::Apply { step: b, .. }) => a == b,
         _ => false,
     }
@@ -112,7 +117,7 @@ impl World {
                 shape.meeting_time + self.rng.up_to(shape.warm_time / 20)
             }
             Task::Prepare { .. } | Task::Rendezvous(_) => self.rng.up_to(shape.warm_time),
-            Task::Exchange { .. } => self.rng.up_to(shape.latency * 2),
+            Task::Exchange { .. } | Task::Gather { .. } => self.rng.up_to(shape.latency * 2),
             Task::Connect(_) => self.rng.up_to(shape.warm_time / 5),
             Task::Send { .. } => shape.chunk_time,
             _ => self.rng.up_to(shape.compute_time / 25),
@@ -196,7 +201,7 @@ impl World {
             {
                 members.peers.clone()
             }
-            Task::Exchange { roster, .. } => roster
+            Task::Exchange { roster, .. } | Task::Gather { roster, .. } => roster
                 .round
                 .participants
                 .iter()
@@ -256,6 +261,7 @@ impl World {
         }
         let collective_peers = self.collective_peers(&running.task);
         let is_broken = collective_peers.iter().any(|&peer| !self.is_running(peer));
+        let is_gather = matches!(running.task, Task::Gather { .. });
         let may_raise = is_broken && !running.is_inside;
         let is_linked = |a: &Peer| {
             collective_peers.iter().all(|&b| self.can_talk(Self::node_of(*a), Self::node_of(b)))
@@ -265,6 +271,8 @@ impl World {
             && collective_peers.iter().all(is_linked);
         if running.is_cancelled || may_raise && self.rng.chance(0.3) || self.gives_up(node) {
             self.answer(node, Done::Failed);
+        } else if is_gather && (!has_met || self.has_dead_path(&collective_peers)) {
+            self.wait_in_gather(node);
         } else if !has_met {
             self.report_collective(node, true);
             self.look_again(POLL, node);
@@ -276,6 +284,24 @@ impl World {
         } else {
             self.finish_together(collective_peers);
         }
+    }
+
+    /// The wait counts as progress, until the trainer gives that communicator's gathers up.
+    fn wait_in_gather(&mut self, node: Node) {
+        let trainer = &mut self.hosts[node.0].trainer;
+        let Some(Running { task: Task::Gather { roster, .. }, probed_for, .. }) =
+            &mut trainer.running
+        else {
+            return;
+        };
+        *probed_for += POLL;
+        let lane = Some(roster.round.connected_in);
+        if *probed_for >= GATHER_WAIT || trainer.gather_given_up == lane {
+            trainer.gather_given_up = lane;
+            return self.answer(node, Done::Failed);
+        }
+        self.report_collective(node, true);
+        self.look_again(POLL, node);
     }
 
     fn unreachable_from(&self, node: Node, peers: &[Peer]) -> Vec<Incarnation> {
@@ -565,6 +591,21 @@ impl World {
                 Done::Exchanged(reduced)
             }
             Task::Repeat { .. } => Done::Repeated,
+            Task::Gather { share, .. } => {
+                // An all-reduce of bytes, in which a block that two hosts bring comes out wrong.
+                let mut sum = vec![0u8; share.sum_bytes()];
+                for running in
+                    collective_peers.iter().flat_map(|it| &self.hosts[it.0].trainer.running)
+                {
+                    let Task::Gather { share, .. } = &running.task else { continue };
+                    for (block, bytes) in &share.blocks {
+                        let pairs = sum[share.ranges[*block].clone()].iter_mut().zip(bytes);
+                        pairs.for_each(|(into, byte)| *into = into.wrapping_add(*byte));
+                    }
+                }
+                let is_sum = share.is_sum(&sum, super::sum_store::checksum);
+                if is_sum { Done::Gathered(sum.into()) } else { Done::Failed }
+            }
             Task::Connect(_) => Done::Connected,
             Task::Send { .. } => Done::Sent,
             Task::Receive(_) => self.receive_state(node, collective_peers),

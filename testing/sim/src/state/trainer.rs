@@ -42,6 +42,8 @@ pub struct Trainer {
     pub on_device: Option<Vec<u32>>,
     /// The generation whose communicator has finished its latest exchange.
     pub working_lane: Option<Generation>,
+    /// The communicator on which a gather has waited in vain.
+    pub gather_given_up: Option<Generation>,
     pub stop: Stop,
     /// The script's work after a step, which comes before its next task.
     pub follow_up: Option<FollowUp>,

@@ -9,7 +9,7 @@ use super::SAVE_BUFFER_BYTES_MIN;
 use crate::{
     io::Effect,
     slice::Discard,
-    step::Stage,
+    step::{Stage, roster},
     task::{Layout, Task},
     trainer::{InFlight, Job, Order, Status},
 };
@@ -169,7 +169,9 @@ impl Host {
                 task.status == Status::Wanted && self.step.pass() == Some(pass)
             }
             Job::Repeat(..) => self.follow_ups.due_job(&self.view) == Some(task.job),
-            Job::Exchange(generation, step) => self.step.round() == Some((generation, step)),
+            Job::Exchange(generation, step) | Job::Gather(generation, step) => {
+                self.step.round() == Some((generation, step))
+            }
             // A process group stays useful even if the host has to resync in the meantime.
             // A host that is leaving is not told that its group has changed, and would wait for it.
             Job::Rendezvous(version) => {
@@ -307,8 +309,15 @@ impl Host {
         if self.follow_ups.holds_back(&self.view) {
             return self.follow_ups.next_task(&self.view).filter(|_| self.view.is_participant());
         }
-        let order = self.step.compute_task(now, &self.view);
+        let order = self.step.compute_task(now, &self.view).or_else(|| self.gather_task());
         order.or_else(|| self.transfers.sender_task(&self.view, self.step.reduced()?))
+    }
+
+    fn gather_task(&self) -> Option<Order> {
+        let (generation, step) = self.step.round()?;
+        let share = self.stored_sums.loader.share()?;
+        let task = Task::Gather { roster: Box::new(roster(&self.view, true)), share };
+        Some((Job::Gather(generation, step), task))
     }
 
     fn is_checksum_due(&self, now: Now) -> bool {

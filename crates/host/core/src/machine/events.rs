@@ -200,7 +200,7 @@ impl Host {
                 self.lifecycle.final_state = final_state;
                 self.lifecycle.finish(ending);
             }
-            Notice::SumSources(sources) => self.stored_sums.loader.sources = sources,
+            Notice::SumSources(sources) => self.stored_sums.loader.set_sources(&self.view, sources),
             Notice::SumKeeper(keeper) => self.stored_sums.sender.named_keeper = keeper,
             Notice::SumSettled(step) => {
                 self.stored_sums.script_wait.on_settled(step, &mut self.out)
@@ -570,6 +570,10 @@ impl Host {
             (Job::Compute(_, group, purpose), Done::SourceDown) => {
                 self.step.on_source_down(group, purpose)
             }
+            (Job::Gather(..), Done::Gathered(sum)) => {
+                self.stored_sums.loader.on_gathered(view, Some(sum))
+            }
+            (Job::Gather(..), _) => self.stored_sums.loader.on_gathered(view, None),
             (Job::Exchange(..), Done::Exchanged(reduced)) => self.step.on_exchanged(Ok(reduced)),
             (Job::Exchange(..), Done::Overflowed) => {
                 self.reporter.raise(view, TroubleKind::Overflow)

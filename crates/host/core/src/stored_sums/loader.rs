@@ -1,12 +1,15 @@
-//! Gathers the stored sum of a replayed step from the hosts that have its stripes.
+//! Gets the stored sum of a replayed step from the hosts that have its stripes.
 //!
 //! Each holder checks the blocks that it reads against their checksums. The loader then checks that
 //! those add up to the checksum in the log, so a file of any other round is never applied.
+//!
+//! If the trainer has a faster network than the host, each participant fetches only a share, usually from its
+//! own disk, and the trainers *gather* the shares. That is tried once in each round. If it does not give the
+//! logged checksum, every participant fetches the rest of that sum by itself.
+//!
+//! The next step's sum is fetched ahead, on the guess that the same generation has stored it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
@@ -14,227 +17,173 @@ use spareline_protocol::{
     SumSource,
 };
 
-use crate::{blocks::Blocks, task::Layout, view::ClusterView};
+use super::download::{Download, Holders, Request};
+use crate::{
+    task::{Layout, SumShare},
+    view::ClusterView,
+};
 
-/// The most blocks that one holder owes this host at a time.
-pub const WINDOW_BLOCKS: usize = 32;
-
-/// A file, the size of its largest block, and the blocks that are wanted from it.
-pub type Request = (SumFile, u32, Vec<u32>);
-
-#[derive(Debug, Default)]
-struct Stripe {
-    /// The blocks that nobody has been asked for, in descending order.
-    unrequested: Vec<u32>,
-    /// The holder that is being asked, and when it was last heard.
-    holder: Option<(Peer, Now)>,
-    /// The blocks that this holder owes.
-    requested: BTreeSet<u32>,
-    /// The holders that have failed since the host last started over with this stripe.
-    failed: BTreeSet<Incarnation>,
-}
-
-impl Stripe {
-    fn give_up_holder(&mut self) {
-        self.failed.extend(self.holder.take().map(|(peer, _)| peer.incarnation));
-        self.unrequested.extend(std::mem::take(&mut self.requested).into_iter().rev());
-    }
-
-    fn is_asking(&self, holder: Incarnation) -> bool {
-        self.holder.is_some_and(|(peer, _)| peer.incarnation == holder)
-    }
-}
-
-#[derive(Debug)]
-struct Download {
-    layout: Blocks,
-    logged_checksum: u32,
-    stripes: BTreeMap<SumFile, Stripe>,
-    blocks: Vec<Option<StoredBlock>>,
-    missing: usize,
-    /// The fewest blocks that were missing when the host reported the sum as unreadable.
-    reported_missing: Option<usize>,
-    /// After every holder of a stripe has failed, no request is sent before this time.
-    retry_at: Now,
-}
-
-impl Download {
-    fn start_over(&mut self) {
-        self.blocks = vec![None; self.layout.count()];
-        self.missing = self.blocks.len();
-        for (file, stripe) in &mut self.stripes {
-            stripe.give_up_holder();
-            let blocks = (file.stripe.index..self.missing as u32).step_by(file.stripe.of as usize);
-            stripe.unrequested = blocks.rev().collect();
-        }
-    }
-
-    fn has_logged_checksum(&self) -> bool {
-        let blocks = self.blocks.iter().flatten();
-        blocks.fold(0u32, |sum, it| sum.wrapping_add(it.checksum)) == self.logged_checksum
-    }
-}
-
-#[derive(Debug)]
-enum Content {
-    Fetching(Download),
-    Complete(Vec<Bytes>),
-}
+/// So much of the next sum, or one participant's share of it, keeps a link busy while a step commits.
+const AHEAD_BYTES_MIN: usize = 32 << 20;
 
 /// One lane's sum. A host may be given another rank in the middle of a step.
 type SumId = (RestoreId, Step, Rank);
 
+#[derive(Debug)]
+struct Load {
+    id: SumId,
+    logged_checksum: u32,
+    download: Download,
+    sum: Option<Vec<Bytes>>,
+}
+
 #[derive(Debug, Default)]
 pub struct Loader {
-    /// Where the leader says that the files of this host's lane are.
-    pub sources: Vec<SumSource>,
-    /// Holders that have let a request time out in this replay. Others are asked first.
-    slow: BTreeSet<Incarnation>,
+    /// Whether the trainer has a network of its own.
+    pub has_own_exchange: bool,
+    holders: Holders,
     /// The sum of the step in flight. It outlives an aborted round.
-    current: Option<(SumId, Content)>,
+    current: Option<Load>,
     /// What had come of that sum when the leader had the step computed instead. If that gives other
     /// bits, the load goes on from here, or a slow holder would never get to the end.
-    interrupted: Option<(SumId, Content)>,
+    interrupted: Option<Load>,
+    ahead: Option<Download>,
+    /// The participants of a round whose trainers gather. Otherwise it is empty.
+    gatherers: Vec<Peer>,
+    /// The others wait for this host in the round's gather, even if it has the sum already.
+    is_gather_due: bool,
 }
 
 impl Loader {
+    pub fn set_sources(&mut self, view: &ClusterView, sources: Vec<SumSource>) {
+        self.holders.sources = sources;
+        self.share_out(view);
+    }
+
     /// `layout` is given if the host takes part in the round.
     pub(super) fn begin_round(&mut self, view: &ClusterView, layout: Option<&Layout>) {
-        let round = &view.round;
+        let (round, ahead) = (&view.round, self.ahead.take());
         let begun = self.current.take().or(self.interrupted.take());
-        let begun = begun
-            .filter(|((restore, step, _), _)| (*restore, *step) == (round.restore, round.step));
+        let begun = begun.filter(|it| (it.id.0, it.id.1) == (round.restore, round.step));
+        (self.gatherers, self.is_gather_due) = (Vec::new(), false);
         let (SumHandling::Load(sum), Some(layout), Some(slot)) =
             (&round.sum, layout, view.active_slot())
         else {
             self.interrupted = begun;
-            // The answers to open requests will be dropped.
-            if let Some((_, Content::Fetching(download))) = &mut self.interrupted {
-                for stripe in download.stripes.values_mut() {
-                    stripe.give_up_holder();
-                    stripe.failed.clear();
-                }
-            }
-            return;
+            return self.interrupted.iter_mut().for_each(|it| it.download.interrupt());
         };
-        let id = (round.restore, round.step, slot.rank);
-        if begun.as_ref().is_some_and(|it| it.0 == id) {
-            self.current = begun;
-            return;
-        }
         let blocks = view.blocks(layout, slot.rank, sum.participants as usize);
-        self.current = blocks.zip(sum.lanes.get(slot.rank.index())).map(|(layout, lane)| {
-            let files = sum.files(round.step, slot.rank);
-            let mut download = Download {
-                layout,
-                logged_checksum: lane.checksum,
-                stripes: files.map(|file| (file, Stripe::default())).collect(),
-                blocks: Vec::new(),
-                missing: 0,
-                reported_missing: None,
-                retry_at: Now::ZERO,
-            };
-            download.start_over();
-            (id, Content::Fetching(download))
+        let Some((blocks, lane)) = blocks.zip(sum.lanes.get(slot.rank.index())) else { return };
+        let (id, mut ahead) = ((round.restore, round.step, slot.rank), ahead);
+        let mut download_of = |step| {
+            let files = || sum.files(step, slot.rank);
+            let fetched = ahead.take_if(|it| it.layout == blocks && it.files().eq(files()));
+            fetched.unwrap_or_else(|| Download::new(blocks, files()))
+        };
+        self.current = begun.filter(|it| it.id == id).or_else(|| {
+            let mut download = download_of(round.step);
+            download.retry_at = Now::ZERO;
+            Some(Load { id, logged_checksum: lane.checksum, download, sum: None })
         });
+        self.ahead = Some(download_of(round.step.next()));
+        // A round with checks has passes, for which nobody should wait inside a collective.
+        let has_gather = round.checks.is_empty() && !view.has_one_participant();
+        if self.has_own_exchange && layout.wants_transfer && has_gather {
+            (self.gatherers, self.is_gather_due) = (view.participants().collect(), true);
+        }
+        self.share_out(view);
     }
 
-    fn download(&mut self) -> Option<&mut Download> {
-        if let (_, Content::Fetching(it)) = self.current.as_mut()? { Some(it) } else { None }
+    fn share_out(&mut self, view: &ClusterView) {
+        if let Some(load) = &mut self.current {
+            let gatherers = if self.is_gather_due { &self.gatherers[..] } else { &[] };
+            load.download.share_among(gatherers, view.me(), &self.holders);
+        }
+        if let Some(ahead) = &mut self.ahead {
+            ahead.share_among(&self.gatherers, view.me(), &self.holders);
+        }
+    }
+
+    fn downloads(&mut self) -> impl Iterator<Item = &mut Download> {
+        let current = self.current.iter_mut().filter(|it| it.sum.is_none());
+        current.map(|it| &mut it.download).chain(&mut self.ahead)
     }
 
     pub(super) fn sum(&self) -> Option<&[Bytes]> {
-        if let (_, Content::Complete(it)) = self.current.as_ref()? { Some(it) } else { None }
+        self.current.as_ref().filter(|_| !self.is_gather_due)?.sum.as_deref()
     }
 
-    /// Completes the sum if all blocks are here, or else returns the requests that are due.
+    /// What this host brings to the round's gather, once it is ready for that.
+    pub fn share(&self) -> Option<SumShare> {
+        let is_ready = |it: &&Load| it.sum.is_some() || it.download.has_share();
+        let load = self.current.as_ref().filter(|_| self.is_gather_due).filter(is_ready)?;
+        let layout = load.download.layout;
+        Some(SumShare {
+            file: load.download.files().next()?,
+            ranges: (0..layout.count()).map(|it| layout.range(it)).collect(),
+            logged_checksum: load.logged_checksum,
+            blocks: load.download.share(load.sum.as_deref()),
+        })
+    }
+
+    /// The round's gather has given a sum with the logged checksum, or has not.
+    pub fn on_gathered(&mut self, view: &ClusterView, sum: Option<Bytes>) {
+        self.is_gather_due = false;
+        match (&mut self.current, sum) {
+            (Some(load), Some(sum)) => load.sum = Some(load.download.layout.cut(&sum)),
+            _ => self.share_out(view),
+        }
+    }
+
+    /// Completes the sum if all blocks are here, and returns the requests that are due.
     pub(super) fn requests(
         &mut self,
         now: Now,
         view: &ClusterView,
         reports: &mut Vec<SumReport>,
     ) -> Vec<(Peer, Request)> {
-        let mut requests = Vec::new();
-        let Some((_, content)) = &mut self.current else { return requests };
-        let Content::Fetching(download) = content else { return requests };
-        let missing = download.missing;
-        let mut is_unreadable = missing == 0;
-        if download.missing == 0 && download.has_logged_checksum() {
-            let blocks = download.blocks.drain(..).flatten().map(|it| it.bytes);
-            *content = Content::Complete(blocks.collect());
+        let (mut requests, holders) = (Vec::new(), &self.holders);
+        let Some(Load { logged_checksum, download, sum, .. }) = &mut self.current else {
             return requests;
-        } else if download.missing == 0 {
-            download.start_over();
+        };
+        let (missing, retry_at) = (download.missing, now + view.heartbeat() * 2);
+        if sum.is_none() && missing == 0 {
+            *sum = download.take_sum(*logged_checksum);
         }
-        let is_due = now >= download.retry_at && !is_unreadable;
-        let turn = view.slot().map_or(0, |slot| slot.group.index());
-        for (&file, stripe) in &mut download.stripes {
-            if !is_due
-                || stripe.unrequested.is_empty()
-                || stripe.requested.len() > WINDOW_BLOCKS / 2
-            {
-                continue;
+        if sum.is_none()
+            && (missing == 0 || download.request(now, view, holders, usize::MAX, &mut requests))
+        {
+            if missing == 0 {
+                download.start_over();
             }
-            if stripe.holder.is_none() {
-                let mut holders = holders(&self.sources, file, turn);
-                holders.retain(|peer| !stripe.failed.contains(&peer.incarnation));
-                holders.sort_by_key(|peer| {
-                    (*peer != view.me(), self.slow.contains(&peer.incarnation))
-                });
-                stripe.holder = holders.first().map(|&peer| (peer, now));
-            }
-            let Some((holder, _)) = stripe.holder else {
-                // If the leader has named no holder at all, it knows that the file is missing.
-                is_unreadable |= !std::mem::take(&mut stripe.failed).is_empty();
-                continue;
-            };
-            let wanted = std::iter::from_fn(|| stripe.unrequested.pop());
-            let wanted: Vec<_> = wanted.take(WINDOW_BLOCKS - stripe.requested.len()).collect();
-            stripe.requested.extend(&wanted);
-            requests.push((holder, (file, download.layout.bytes_max() as u32, wanted)));
-        }
-        if is_unreadable {
-            download.retry_at = now + view.heartbeat() * 2;
+            download.retry_at = retry_at;
             let before = download.reported_missing.unwrap_or(missing);
             download.reported_missing = Some(before.min(missing));
             let has_progressed = missing < before;
             reports.push(SumReport::Unreadable { step: view.round.step, has_progressed });
         }
+        if let Some(ahead) = &mut self.ahead
+            && (sum.is_some() || !download.has_unrequested())
+        {
+            let share_bytes = ahead.layout.bytes() / view.round.participants.len().max(1);
+            if ahead.request(now, view, holders, AHEAD_BYTES_MIN.max(share_bytes), &mut requests) {
+                ahead.retry_at = Duration::MAX;
+            }
+        }
         requests
     }
 
-    /// A block counts even if its request has timed out. On a busy link the answers to the next
-    /// request would queue behind it, and come later still.
-    pub fn on_block(&mut self, now: Now, from: Incarnation, file: SumFile, it: StoredBlock) {
+    pub fn on_block(&mut self, now: Now, from: Incarnation, file: SumFile, block: StoredBlock) {
         self.on_heard(now, from);
-        let Some(download) = self.download() else { return };
-        let Some(stripe) = download.stripes.get_mut(&file) else { return };
-        let block = it.block as usize;
-        if download.blocks.get(block).is_none_or(Option::is_some)
-            || it.block % file.stripe.of != file.stripe.index
-        {
-            return;
-        }
-        if download.layout.range(block).len() != it.bytes.len() {
-            return self.on_refused(from, file);
-        }
-        if !stripe.requested.remove(&it.block) {
-            stripe.unrequested.retain(|&other| other != it.block);
-        }
-        download.blocks[block] = Some(it);
-        download.missing -= 1;
+        self.downloads().for_each(|it| it.on_block(from, file, &block));
     }
 
-    /// A holder answers in order, so any data from it shows that it is at work on all of its stripes.
     pub fn on_heard(&mut self, now: Now, from: Incarnation) {
-        let Some(download) = self.download() else { return };
-        let holders = download.stripes.values_mut().filter_map(|stripe| stripe.holder.as_mut());
-        holders.filter(|(peer, _)| peer.incarnation == from).for_each(|(_, at)| *at = now);
+        self.downloads().for_each(|it| it.on_heard(now, from));
     }
 
     pub fn on_refused(&mut self, from: Incarnation, file: SumFile) {
-        let stripe = self.download().and_then(|download| download.stripes.get_mut(&file));
-        stripe.filter(|stripe| stripe.is_asking(from)).into_iter().for_each(Stripe::give_up_holder);
+        self.downloads().for_each(|it| it.on_refused(from, file));
     }
 
     pub fn on_connection_lost(&mut self, peer: Incarnation) {
@@ -247,24 +196,14 @@ impl Loader {
     }
 
     fn give_up(&mut self, is_lost: impl Fn(Incarnation, Now) -> bool) {
-        let Some((_, Content::Fetching(download))) = &mut self.current else { return };
-        for stripe in download.stripes.values_mut().filter(|it| !it.requested.is_empty()) {
-            if let Some((peer, _)) = stripe.holder.filter(|(it, at)| is_lost(it.incarnation, *at)) {
-                self.slow.insert(peer.incarnation);
-                stripe.give_up_holder();
-            }
+        if self.current.is_none() {
+            return;
         }
-        self.slow.retain(|&slow| self.sources.iter().any(|it| it.holder.incarnation == slow));
+        let mut slow = std::mem::take(&mut self.holders.slow);
+        self.downloads().for_each(|it| it.give_up(&is_lost, &mut slow));
+        slow.retain(|&slow| self.holders.sources.iter().any(|it| it.holder.incarnation == slow));
+        self.holders.slow = slow;
     }
-}
-
-/// The hosts that have a file. Hosts with different `turn`s begin with different holders.
-fn holders(sources: &[SumSource], file: SumFile, turn: usize) -> Vec<Peer> {
-    let has_file = |it: &&SumSource| it.spans.iter().any(|span| span.file(file.step) == Some(file));
-    let mut holders: Vec<_> = sources.iter().filter(has_file).map(|it| it.holder).collect();
-    let first = turn.checked_rem(holders.len()).unwrap_or(0);
-    holders.rotate_left(first);
-    holders
 }
 
 #[cfg(test)]
@@ -283,8 +222,8 @@ mod tests {
         view.round.sum =
             SumHandling::Load(StoredSum { generation: Generation(1), participants: 2, lanes });
         let spans = vec![SumSpan { first: sum_file(1), last: Step(9) }];
-        loader.sources =
-            [1, 2].map(|it| SumSource { holder: peer(it), spans: spans.clone() }).into();
+        let sources = [1, 2].map(|it| SumSource { holder: peer(it), spans: spans.clone() });
+        loader.set_sources(&view, sources.into());
         loader.begin_round(&view, Some(&layout()));
         (loader, view)
     }
@@ -292,7 +231,8 @@ mod tests {
     fn asked(loader: &mut Loader, view: &ClusterView, now: u64) -> (Vec<Peer>, Vec<SumReport>) {
         let mut reports = Vec::new();
         let requests = loader.requests(ms(now), view, &mut reports);
-        (requests.into_iter().map(|(holder, _)| holder).collect(), reports)
+        let requests = requests.into_iter().filter(|(_, (file, ..))| file.step == Step(5));
+        (requests.map(|(holder, _)| holder).collect(), reports)
     }
 
     fn send(loader: &mut Loader, from: u64, checksum: u32) {
@@ -357,7 +297,51 @@ mod tests {
         let SumHandling::Load(sum) = &mut load.round.sum else { panic!("it loads") };
         sum.lanes.push(StoredLane { stripes: 1, checksum: 8 });
         loader.begin_round(&load, Some(&layout()));
-        assert_eq!(loader.download().map(|it| it.logged_checksum), Some(8));
+        assert_eq!(loader.current.map(|it| it.logged_checksum), Some(8));
+    }
+
+    #[test]
+    fn the_next_sum_is_fetched_ahead_and_counts_only_with_its_logged_checksum() {
+        for (logged, is_used) in [(8, true), (9, false)] {
+            let (mut loader, mut view) = loading();
+            let requests = loader.requests(ms(0), &view, &mut Vec::new());
+            assert_eq!(Vec::from_iter(requests.iter().map(|it| it.1.0)), [5, 6].map(sum_file));
+            let block = StoredBlock { block: 0, checksum: 8, bytes: float(2.0) };
+            loader.on_block(ms(0), peer(1).incarnation, sum_file(6), block);
+            assert_eq!(loader.sum(), None);
+
+            view.round.step = Step(6);
+            let SumHandling::Load(sum) = &mut view.round.sum else { panic!("it loads") };
+            sum.lanes[0].checksum = logged;
+            loader.begin_round(&view, Some(&layout()));
+            loader.requests(ms(0), &view, &mut Vec::new());
+            assert_eq!(loader.sum(), is_used.then_some(&[float(2.0)][..]));
+        }
+    }
+
+    #[test]
+    fn a_host_fetches_what_a_gather_has_not_brought_and_joins_the_gather_of_each_round() {
+        let (mut loader, view) = loading();
+        let layout = Layout { wants_transfer: true, ..layout() };
+        let begin = |loader: &mut Loader| {
+            loader.has_own_exchange = true;
+            loader.begin_round(&view, Some(&layout));
+        };
+        let spans = vec![SumSpan { first: sum_file(1), last: Step(9) }];
+        let other = view.participants().find(|&it| it != view.me()).unwrap();
+        loader.set_sources(&view, vec![SumSource { holder: other, spans }]);
+        loader.current = None;
+        begin(&mut loader);
+        assert_eq!(asked(&mut loader, &view, 0).0, []);
+        assert_eq!(loader.share().unwrap().blocks, []);
+        loader.on_gathered(&view, None);
+        assert_eq!(asked(&mut loader, &view, 0).0, [other]);
+        send(&mut loader, other.incarnation.0, 7);
+        asked(&mut loader, &view, 0);
+        assert!(loader.sum().is_some() && loader.share().is_none());
+
+        begin(&mut loader);
+        assert!(loader.sum().is_none() && loader.share().is_some());
     }
 
     #[test]

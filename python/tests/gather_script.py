@@ -1,0 +1,55 @@
+"""Runs another script whose replays gather their sums, as on NCCL, and notes how each gather ends.
+
+A file `STEP.fault` orders a fault for the gather of that step. The first to see it takes it.
+`last.fault` is for the gather that follows the check of the last step, whose lane then trains.
+"""
+
+import os
+import runpy
+import signal
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from spareline import timeouts
+from spareline._native import Done
+from spareline.gradients import gather, transfer
+from spareline.gradients.averaging import Gradients
+from spareline.gradients.lane import Lane
+
+script = sys.argv.pop(1)
+out = Path(sys.argv[1])
+transfer.TRANSFER_BACKENDS.add("gloo")
+gather._WINDOW_BYTES = 400_000
+usual_gather, usual_all_reduce, fault = Gradients.gather, Lane.all_reduce, []
+
+
+def noted_gather(self, roster, share):
+    step, taken = roster.round[2], out / f"{os.getpid()}.struck"
+    with suppress(FileNotFoundError):
+        is_after_check = roster.connected_in < roster.round[1]
+        fault.append(
+            (out / f"{'last' if is_after_check else step}.fault").rename(taken).read_text()
+        )
+    done = usual_gather(self, roster, share)
+    with open(out / "gathers.jsonl", "a") as file:
+        file.write(f"[{step}, {int(isinstance(done, Done.Gathered))}]\n")
+    return done
+
+
+def faulty_all_reduce(self, window, *args):
+    match fault and fault.pop():
+        case "flip":
+            window[0] ^= 1
+        case "kill":
+            os.kill(os.getpid(), signal.SIGKILL)
+        case "dead path":
+            timeouts.GATHER_S = 1
+            while not self.is_aborted:
+                time.sleep(0.05)
+    return usual_all_reduce(self, window, *args)
+
+
+Gradients.gather, Lane.all_reduce = noted_gather, faulty_all_reduce
+runpy.run_path(script, run_name="__main__")
