@@ -24,6 +24,19 @@ A price alone is not enough. One collector pause can cost more than a swap, and 
 The bet runs at seven sizes of delay, from 3% of a step to two steps. With one size, the many steps that are a millisecond late would drown a machine that stalls for 10 s in one step of a hundred.
 While no other machine has been as late, a step weighs as in a run of 16 groups. Otherwise a run of two would need 18 steps for any verdict.
 
+## Slow links
+
+An all-to-all ends on all hosts at once, and a slow sender's blocks arrive interleaved, so no time inside the exchange names it.
+
+| Option | Result |
+|---|---|
+| TCP's counters for each socket | Not built. NCCL has none. |
+| The test for dead ports, with a lower trigger | Not built. On NCCL it gives up the exchange and connects anew for each pair. |
+| A timed message between pairs in every round | Not built. It would add about an eighth of an exchange to every step. |
+| **The same, for four to eight rounds, once the exchange has run up a debt** | Chosen. It uses the lane's own connections, and a run without a fault pays for one series after each start. |
+
+Each host puts its partner into the round's report, and a pair measures only if both name each other. So a host that has just joined cannot leave another waiting.
+
 ## What failed
 
 - **The last vote counted in full.** The group that receives another's buffers then always looked slow, by 4.4 s a step on a narrow link. Now only the phases that depend on the machine count, and a link counts only if receivers name it.
@@ -40,6 +53,7 @@ Real PyTorch on CPUs, with passes that sleep, in a development build. Each figur
 |---|--:|--:|--:|
 | A loader takes 3 s, in steps of 1.1 s | 4 | 28% | 99% |
 | Passes take 22% longer | 8 | 85% | 100% |
+| A link has half of its speed | 8 | 75% | 102% |
 | A loader hangs | 3 | 68% | 100% |
 | One pass is 1.5 s late, with NCCL's published times on the fake GPU | 4 | All stand for 6.6 s | 1.3 s |
 

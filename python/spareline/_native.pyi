@@ -358,7 +358,13 @@ class Done:
 
     class Exchanged(Done):
         total: Bytes
-        def __init__(self, total: Bytes, norm_squared: float, is_partial: bool) -> None: ...
+        def __init__(
+            self,
+            total: Bytes,
+            norm_squared: float,
+            is_partial: bool,
+            slow_peer: tuple[int, float] | None,
+        ) -> None: ...
 
     class Deferred(Done): ...
     class Repeated(Done): ...

@@ -180,6 +180,18 @@ def test_a_bad_port_costs_only_its_own_host(cluster: Cluster, groups, min_groups
     assert max(b["t"] - a["t"] for a, b in pairwise(commits)) < PROMISED_S
 
 
+def test_a_port_that_is_only_somewhat_slow_has_its_host_swapped(cluster: Cluster):
+    def verdicts() -> list[str]:
+        lines = next(cluster.dir.rglob("c0.log")).read_text().splitlines()
+        return [line for line in lines if "slow in exchange" in line]
+
+    start(cluster, 3, 2)
+    throttle(cluster, "10.9.0.1", "rate 200mbit/limit 1000")
+    (verdict,) = cluster.until("a host was swapped", verdicts)
+    assert '"h0"' in verdict and "a spare takes over" in verdict
+    cluster.train(groups=3)
+
+
 @in_full
 @pytest.mark.parametrize("groups", [2, 3])
 def test_a_slowdown_that_all_share_evicts_nobody(cluster: Cluster, groups: int):

@@ -12,6 +12,7 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `lane`, the collectives, on a `mesh` of connections. `messages` are those among partners only.
 - `probe`, which finds the broken path when a lane does not work.
 - `ports`, which finds the host whose port is dead or slow when an exchange is late.
+- `link_speeds`, which names the host whose link is only somewhat slow.
 - `stream`, on which all of this runs, and `sum_buffer`, which holds the result until its commit.
 - `transfer`, which sends the state and that sum to a returning group, after the exchange.
 - `gather`, which puts a replayed step's sum together from the hosts' shares.

@@ -1,7 +1,7 @@
 """The last message of a round, which every host of the lane sends to every other."""
 
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from spareline.gradients.checksums import Findings, of_words
+from spareline.gradients.link_speeds import Word
 from spareline.gradients.schedule import Schedule
 
 # Without this, zeroed memory would pass for a message.
@@ -34,6 +35,8 @@ class Header(NamedTuple, Generic[_Words]):
     pauses: _Words
     #: The checksum of the buffers that go with the host's first gradient.
     carried: _Words
+    #: A `Word` for `link_speeds`.
+    links: _Words
     #: `Checksums.take`.
     checksums: _Words
 
@@ -45,7 +48,8 @@ def encode(header: Header[Tensor], notes: list[Tensor]) -> Tensor:
 
 def decode(headers: NDArray[np.int32], buckets: int) -> Header[NDArray[np.int32]]:
     """Those of all hosts at once. Each field has a row for each host."""
-    edges = [*(nth * buckets for nth in range(5)), 4 * buckets + 1, None]
+    sizes = [*[buckets] * 4, 1, len(Word._fields)]
+    edges = [0, *accumulate(sizes), None]
     return Header(*(headers[:, start:stop] for start, stop in pairwise(edges)))
 
 
@@ -63,6 +67,7 @@ class Report:
     #: The sender and the receiver of each damaged block.
     damaged_paths: list[list[int]]
     is_damaged: bool
+    links: list[Word]
 
     @classmethod
     def of(
@@ -86,4 +91,5 @@ class Report:
             norm_squared=norm_squared,
             damaged_paths=findings.damaged_paths,
             is_damaged=is_damaged,
+            links=list(map(Word._make, headers.links.tolist())),
         )

@@ -23,6 +23,7 @@ from spareline.background import exiting, in_background
 from spareline.errors import RestartRequired
 from spareline.gradients.gradient import Gradient, Offer
 from spareline.gradients.lane import Lane, Lanes
+from spareline.gradients.link_speeds import LinkSpeeds
 from spareline.gradients.passes import Settings
 from spareline.gradients.ports import PortWatch
 from spareline.gradients.probe import PathProbe
@@ -71,7 +72,15 @@ class Host(Protocol):
 class Round:
     """This host's part in one round. A failure is kept until `report`, so a pass never sees it."""
 
-    def __init__(self, roster: Roster, lane: Lane, settings: Settings, worker: Worker, host: Host):
+    def __init__(
+        self,
+        roster: Roster,
+        lane: Lane,
+        settings: Settings,
+        worker: Worker,
+        host: Host,
+        links: LinkSpeeds | None = None,
+    ):
         self.roster, self.lane = roster, lane
         #: Whether the generation has yet to finish an exchange. All hosts find the same, because a
         #: generation has a further step only if each of them has finished the step before.
@@ -101,6 +110,10 @@ class Round:
         # The backend would add in the wire's type.
         is_ordered = roster.is_ordered or settings.wire_dtype != torch.float32
         kind = OrderedExchange if is_ordered else BackendAllReduce
+        # NCCL's own all-reduce connects no pairs.
+        self._links = links if is_ordered or settings.buffer.device.type != "cuda" else None
+        #: The rank whose link has delayed this round, and by how many seconds.
+        self.slow_peer: tuple[int, float] | None = None
         # A cycle would leave the communicator to the garbage collector, perhaps in a forked loader.
         on_slice = partial(Round._on_slice, weakref.proxy(self))
         on_arrival = partial(Round._on_arrival, weakref.ref(self))
@@ -158,9 +171,20 @@ class Round:
         """Waits for the sum. It is complete unless the report names stale buckets."""
 
         def launch_and_wait() -> None:
-            wait = self.reduction.start_report(gradients, wish)
+            # A host without a batch, or with several, has no usual wait.
+            is_usual = self.roster.workers == list(range(self.lane.size))
+            links, step = self._links if is_usual else None, self.roster.round[2]
+            word = links.word(self.lane, self.roster.allotment, step) if links else None
+            wait = self.reduction.start_report(gradients, wish, word)
             self.has_launched_all = True
-            self._report = wait()
+            report = wait()
+            if links and not report.stale:
+                waited_s = time.monotonic() - (self.confirmed_at or time.monotonic())
+                usual_s = None if self.is_first else waited_s
+                self.slow_peer = links.follow(
+                    self.lane, report.links, usual_s, self.reduction.progress
+                )
+            self._report = report
             self._has_news.set()
 
         self._report = None
@@ -260,7 +284,7 @@ class Rounds:
         self._connects_s = deque[float](maxlen=_CONNECTS_KEPT)
         #: The hosts among which an exchange has stood still since the last one that finished.
         self._stood_still: str | None = None
-        self._ports = PortWatch(settings, host)
+        self._ports, self._links = PortWatch(settings, host), LinkSpeeds(settings)
         in_background("rosters", self._follow_rosters)
         if self._device.type == "cuda":
             in_background("exchange watchdog", self._watch)
@@ -418,7 +442,9 @@ class Rounds:
         )
         # A round that loads a stored sum has no workers. Its lane stays open for later rounds.
         if is_new and lane is not None and roster.workers:
-            self._announce(Round(roster, lane, self._settings, self._worker, self.host))
+            self._announce(
+                Round(roster, lane, self._settings, self._worker, self.host, self._links)
+            )
         elif is_new or (self._announced is not None and self._announced.lane is not lane):
             self._announce(None)
         self._roster, self._lane = roster, lane

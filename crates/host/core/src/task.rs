@@ -239,6 +239,8 @@ pub struct Reduced {
     pub is_partial: bool,
     /// This rank's part of the averaged gradient's squared norm, or 0 if the update needs none.
     pub norm_squared: f64,
+    /// The participant whose link has delayed the exchange, by its place among them, and that delay.
+    pub slow_peer: Option<(usize, Duration)>,
 }
 
 /// What the trainer says about its task while it works. All of it counts from the moment at which

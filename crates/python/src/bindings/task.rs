@@ -161,6 +161,7 @@ pub enum Done {
         total: Bytes,
         norm_squared: f64,
         is_partial: bool,
+        slow_peer: Option<(usize, f64)>,
     },
     Deferred {},
     Repeated {},
@@ -490,8 +491,11 @@ impl From<Done> for host::Done {
             }
             Done::Raised {} => Self::Raised,
             Done::SourceDown {} => Self::SourceDown,
-            Done::Exchanged { total, norm_squared, is_partial } => {
-                Self::Exchanged(host::Reduced { sum: total.0, is_partial, norm_squared })
+            Done::Exchanged { total, norm_squared, is_partial, slow_peer } => {
+                let slow_peer = slow_peer.and_then(|(index, it)| {
+                    Some((index, std::time::Duration::try_from_secs_f64(it).ok()?))
+                });
+                Self::Exchanged(host::Reduced { sum: total.0, is_partial, norm_squared, slow_peer })
             }
             Done::Deferred {} => Self::Deferred,
             Done::Repeated {} => Self::Repeated,

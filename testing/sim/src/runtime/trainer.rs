@@ -583,6 +583,7 @@ impl World {
                 let trainer = &mut self.hosts[node.0].trainer;
                 let stripe = trainer.stripe.as_deref().filter(|_| self.shape.wants_transfer);
                 let reduced = Reduced {
+                    slow_peer: None,
                     sum: pack(&copied_to_host(&words, stripe), self.shape.ballast_bytes),
                     is_partial: stripe.is_some(),
                     norm_squared: trainer.slice.norm_squared(&words),

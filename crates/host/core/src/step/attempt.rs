@@ -185,7 +185,10 @@ impl Attempt {
     }
 
     pub fn straggler(&self) -> Option<(GroupId, Duration)> {
-        self.all_reduce()?.straggler()
+        match self.reduced() {
+            Some(it) => it.slow_peer.and_then(|(index, lag)| Some((self.hosts.group(index)?, lag))),
+            None => self.all_reduce()?.straggler(),
+        }
     }
 
     fn all_reduce(&self) -> Option<&dyn AllReduce> {

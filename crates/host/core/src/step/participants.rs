@@ -34,6 +34,10 @@ impl Participants {
         self.hosts[index].1
     }
 
+    pub fn group(&self, index: usize) -> Option<GroupId> {
+        self.hosts.get(index).map(|it| it.0)
+    }
+
     pub fn index_of(&self, host: Incarnation) -> Option<usize> {
         self.indices.get(&host).copied()
     }
