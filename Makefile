@@ -316,5 +316,5 @@ $(MEGATRON)/.ready: $(VENV)/.ready
 	rm -rf $(MEGATRON)
 	printf '%s\n' torch numpy safetensors | $(VENV)/bin/uv pip install --excludes /dev/stdin --quiet \
 		--compile-bytecode --python-version 3.12 --target $(MEGATRON) --requirements pyproject.toml \
-		--extra megatron --group precisions
+		--extra megatron --group precisions --group muon
 	touch $@

@@ -13,10 +13,15 @@ from torch.nn.attention.flex_attention import create_block_mask, create_mask
 from torch.nn.functional import scaled_dot_product_attention
 
 
-def _attention(q, k, v, *, block_mask, scale, enable_gqa, **_):
+def _attention(q, k, v, *, block_mask, scale, enable_gqa, return_aux, **_):
     """FlexAttention has no backward pass on CPUs."""
     mask = create_mask(block_mask.mask_mod, 1, 1, q.shape[2], k.shape[2], device=q.device)
-    return scaled_dot_product_attention(q, k, v, mask, scale=scale, enable_gqa=enable_gqa), None
+    output = scaled_dot_product_attention(q, k, v, mask, scale=scale, enable_gqa=enable_gqa)
+    if not (return_aux.lse or return_aux.max_scores):
+        return output, None
+    keys = k.repeat_interleave(q.shape[1] // k.shape[1], dim=1)
+    scores = (q @ keys.mT * (scale or q.shape[-1] ** -0.5)).masked_fill(~mask, -torch.inf)
+    return output, SimpleNamespace(lse=scores.logsumexp(-1), max_scores=scores.amax(-1))
 
 
 def _set_divide_factor(module, factor, original=FSDPModule.set_gradient_divide_factor):

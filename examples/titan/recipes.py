@@ -19,7 +19,7 @@ from torchtitan.components.loss import ChunkedLossWrapper, CrossEntropyLoss
 from torchtitan.components.optim import AdamW, LRSchedulersContainer, Optim, OptimizersContainer
 from torchtitan.config import DebugConfig, TrainingConfig
 from torchtitan.config.parallelism import ParallelismConfig
-from torchtitan.models import deepseek_v3, llama3
+from torchtitan.models import deepseek_v3, gpt_oss, llama3, qwen3
 from torchtitan.observability.metrics import MetricsProcessor
 from torchtitan.trainer import Trainer
 
@@ -35,14 +35,22 @@ def deepseek(parallelism: ParallelismConfig | None = None, layers: int = 2, **op
     return _recipe(deepseek_v3, parallelism or ParallelismConfig(), layers, **options)
 
 
+def qwen3_moe(parallelism: ParallelismConfig | None = None, layers: int = 2) -> Trainer.Config:
+    return _recipe(qwen3, parallelism or ParallelismConfig(), layers, "debugmodel_moe")
+
+
+def oss(parallelism: ParallelismConfig | None = None, layers: int = 2) -> Trainer.Config:
+    return _recipe(gpt_oss, parallelism or ParallelismConfig(), layers)
+
+
 def documents(name: str) -> SingleDatasetConfig:
     source = IndexedJsonlSource.Config(patterns=(str(assets() / f"{name}.jsonl"),))
     return SingleDatasetConfig(source=source, processor=TextProcessor.Config())
 
 
-def _recipe(family, parallelism: ParallelismConfig, layers: int, **options) -> Trainer.Config:
+def _recipe(family, parallelism: ParallelismConfig, layers: int, flavor="debugmodel", **options):
     model = family.build_model_config(
-        "debugmodel", seq_len=CONTEXT, attn_backend="flex", parallelism=parallelism, **options
+        flavor, seq_len=CONTEXT, attn_backend="flex", parallelism=parallelism, **options
     )
     model.layers = model.layers[:layers]
     return Trainer.Config(

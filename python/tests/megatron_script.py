@@ -7,6 +7,7 @@ import json
 import os
 import sys
 from collections.abc import Iterator
+from functools import partial
 from itertools import count
 from pathlib import Path
 from signal import SIGKILL, raise_signal
@@ -17,6 +18,7 @@ import megatron_backports  # noqa: F401
 import torch
 import torch.distributed as dist
 from megatron.core import parallel_state
+from megatron.core.optimizer.layer_wise_optimizer import configure_ddp_for_layer_wise_optimizer
 from megatron.core.pipeline_parallel import get_forward_backward_func
 from megatron.core.tensor_parallel.random import (
     initialize_rng_tracker,
@@ -89,7 +91,7 @@ def train_plainly() -> None:
 
 
 def train_with_spareline() -> None:
-    run = MegatronRun(chunks, optimizer, scheduler, increment=1)
+    run = MegatronRun(chunks, optimizer, scheduler, increment=1, count_experts_per_group=True)
     record("starts", rank=dist.get_rank())
 
     def strike(_: torch.Tensor) -> None:
@@ -172,7 +174,42 @@ def use_graphs(kind: str) -> None:
     recipe.schedule_arguments, recipe.forward_step = schedule_arguments, forward_step
 
 
+def use_muon() -> None:
+    """With `--zero`, each data-parallel rank updates whole matrices."""
+
+    def wrap(config, ddp_config, model, wrap=recipe.DistributedDataParallel):
+        layout_of = configure_ddp_for_layer_wise_optimizer(
+            [model], ddp_config, use_layer_wise_distributed_optimizer=args.zero
+        )
+        trained, size = [*model.parameters()], parallel_state.get_data_parallel_world_size()
+        layout = layout_of and layout_of(trained, ddp_config.bucket_size, size, ddp_config)
+        return wrap(config, ddp_config, model, full_param_layout=layout)
+
+    muon = {"optimizer": "muon", "muon_fp32_matmul_prec": "highest"}
+    recipe.OptimizerConfig = partial(recipe.OptimizerConfig, **muon)
+    recipe.DistributedDataParallel = wrap
+
+
+def use_global_aux_loss() -> None:
+    """With `same`, all groups have one batch, so that each group's loads are those of the run."""
+
+    def model_config(build=recipe.TransformerConfig, **settings):
+        balancing = {"moe_router_load_balancing_type": "global_aux_loss", "moe_aux_loss_coeff": 1.0}
+        return build(**settings | balancing)
+
+    def microbatches(number: int, rank: int, usual=recipe.microbatches):
+        ranks = parallel_state.get_data_parallel_world_size() // (GROUPS if mode == "plain" else 1)
+        return usual(number, rank % ranks)
+
+    recipe.TransformerConfig = model_config
+    if args.global_loss == "same":
+        recipe.microbatches = microbatches
+        spareline.skip_checks("same-data")
+
+
 if __name__ == "__main__":
+    recipe.parser.add_argument("--muon", action="store_true")
+    recipe.parser.add_argument("--global-loss", choices=["same", "own"])
     recipe.parser.add_argument("--graphs", help="a cuda_graph_impl")
     recipe.parser.add_argument("--rarer", action="store_true")
     recipe.parser.add_argument("--split", action="store_true", help="two schedules in a step")
@@ -182,6 +219,10 @@ if __name__ == "__main__":
     if args.graphs and mode == "spareline":
         use_graphs(args.graphs)
     (spareline if mode == "spareline" else dist).init_process_group("nccl")
+    if args.muon:
+        use_muon()
+    if args.global_loss:
+        use_global_aux_loss()
     chunks, optimizer, scheduler = build_with_rarer_settings() if args.rarer else recipe.build(args)
     if mode == "spareline":
         train_with_spareline()

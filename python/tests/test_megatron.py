@@ -96,8 +96,12 @@ SHORT = [
     (2, "--pp=2 --tied"),
     (2, "--ep=2 --experts=4 --zero --overlap --per-token"),
     (2, "--ep=2 --experts=4 --zero --overlap --per-token --split"),
+    (2, "--experts=4 --global-loss=same --muon --zero --bf16"),
 ]
 LONG = [
+    (2, "--tp=2 --muon"),
+    (2, "--muon --zero --overlap --bf16"),
+    (2, "--ep=2 --experts=4 --global-loss=same --per-token"),
     (1, "--bf16 --norm=LayerNorm"),
     (2, "--tp=2"),
     (2, "--tp=2 --width=1024 --overlap"),
@@ -301,9 +305,9 @@ def test_a_setting_that_cannot_be_honoured_is_refused_by_name(built, monkeypatch
         *((chunk.ddp_config, name, 2) for name in config._OF_DDP),
         *((optimizer.config, name, 2) for name in config._OF_OPTIMIZER),
         (chunk.config, "fp8_recipe", "delayed"),
-        (chunk.config, "moe_router_load_balancing_type", ["aux_loss", "global_aux_loss"]),
+        (chunk.config, "moe_router_load_balancing_type", ["aux_loss", "quantile_balancing"]),
         (chunk.config, "finalize_model_grads_func", None),
-        (optimizer.config, "optimizer", "muon"),
+        (optimizer.config, "optimizer", "soap"),
     ]:
         with monkeypatch.context() as patch, pytest.raises(BadInputError, match=f"{name} is "):
             patch.setattr(owner, name, value)
@@ -439,6 +443,22 @@ def test_a_router_in_eval_mode_keeps_its_bias(built, alone):
     run.forward_backward(**recipe.schedule_arguments(recipe.microbatches(0, 0), chunks))
     run._experts.update(SimpleNamespace(stats=run._counted[1]))
     assert trained.expert_bias.any() and not frozen.expert_bias.any()
+
+
+@pytest.fixture
+def global_aux_loss(monkeypatch):
+    def model_config(build=recipe.TransformerConfig, **settings):
+        balancing = {"moe_router_load_balancing_type": "global_aux_loss", "moe_aux_loss_coeff": 1.0}
+        return build(**settings | balancing)
+
+    monkeypatch.setattr(recipe, "TransformerConfig", model_config)
+    monkeypatch.setenv("SPARELINE_GROUPS", "2")
+
+
+@pytest.mark.parametrize("built", [["--experts=4"]], indirect=True)
+def test_loads_of_one_group_must_be_chosen_by_name(global_aux_loss, built):
+    with pytest.raises(BadInputError, match=r"(?s)global_aux_loss.*count_experts_per_group=True"):
+        MegatronRun(*built[:2])
 
 
 @pytest.fixture

@@ -4,6 +4,7 @@ import pytest
 import torch
 
 import spareline
+from spareline import Maximum
 from spareline.training.metrics import Metrics, MetricsFormat
 from trainer_faults import use_stub
 
@@ -47,3 +48,27 @@ def test_the_largest_integers_of_many_groups_are_not_rounded(groups, bits):
     assert metrics.unpack(sum([floats] * groups)) == {"count": groups * (2**bits - 1)}
     with pytest.raises(spareline.BadInputError, match="too large"):
         metrics.read_divisor(metrics.pack(Metrics(stats={"count": 2**bits}), None)[1], groups)
+
+
+def test_a_maximum_is_that_of_the_batches_that_the_step_has():
+    def metrics(row: int, values: list[float]) -> Metrics:
+        maxima = {"heads": Maximum(torch.tensor(values), 3), "one": Maximum(values[0], 3)}
+        return Metrics(stats={"count": 2}, maxima=maxima, batch_group=row)
+
+    form = MetricsFormat(metrics(0, [0.0, 0.0]), torch.device("cpu"))
+    batches = metrics(0, [-3.0, 0.1]), metrics(2, [-2.0, -torch.inf])
+    stats = form.unpack(sum(form.pack(it, None)[1] for it in batches))
+    assert stats.pop("heads").equal(torch.tensor([-2.0, 0.1]))
+    assert stats == {"count": 4, "one": -2.0}
+    with pytest.raises(spareline.BadInputError, match="more than 3 batches"):
+        form.pack(metrics(3, [0.0, 0.0]), None)
+    with pytest.raises(spareline.BadInputError, match=r"stats\['heads'\] is missing, new"):
+        form.pack(metrics(0, [0.0]), None)
+
+
+def test_a_maximum_covers_the_ranks_that_have_it():
+    ranks = [Metrics(maxima={"first": Maximum(-1.0, 2)}), Metrics(maxima={"last": Maximum(5.0, 2)})]
+    merged = MetricsFormat.merge(list(map(MetricsFormat.describe, ranks)), 0, [0])
+    form, other = MetricsFormat.of_group(merged, torch.device("cpu")), torch.tensor([-torch.inf, 5])
+    _, floats = form.pack(ranks[0], lambda it: it, other.maximum)
+    assert form.unpack(floats) == {"first": -1.0, "last": 5.0}

@@ -159,7 +159,10 @@ def test_without_faults_the_curves_are_those_of_plain_torchtitan(cluster: Cluste
     "case",
     [
         "deepseek fsdp+ep",
+        "deepseek fsdp batch-wise group-loads qk-clip",
         *only_in_full(
+            "qwen3_moe fsdp+ep group-loads",
+            "oss fsdp+ep group-loads",
             "llama none huggingface",
             "llama fsdp+tp prompts",
             "llama fsdp+pp prompts validate",
@@ -291,6 +294,8 @@ def test_a_replay_has_the_schedule_that_its_steps_had(cluster: Cluster):
         "deepseek fsdp mtp per-group",
         "deepseek fsdp prompts per-group",
         "llama fsdp muon",
+        "qwen3_moe fsdp+ep",
+        "oss fsdp+ep",
     ],
 )
 def test_bfloat16_and_further_objectives_keep_the_loss_close(cluster: Cluster, case: str):
@@ -416,7 +421,8 @@ def test_code_that_would_be_bypassed_or_see_only_one_group_is_refused_by_name():
     router = config.model.layers[1].feed_forward.router
     router.aux_loss = BatchWiseLoadBalanceLoss.Config(coeff=1e-3, num_experts=8)
     with pytest.raises(BadInputError, match=r"BatchWiseLoadBalanceLoss at model\.layers\.1"):
-        settings.check(config)
+        settings.experts_counted_per_group(with_spareline(config), GROUPS)
+    assert settings.experts_counted_per_group(with_spareline(config), groups=1) == {8}
 
     optimizer = torch.optim.SGD([torch.zeros(1)])
     optimizer.register_step_post_hook(clip_attention_scores)

@@ -12,6 +12,7 @@ import sys
 import time
 from dataclasses import dataclass, replace
 from importlib.util import find_spec
+from functools import cache
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "examples" / "titan"))
@@ -20,6 +21,7 @@ import on_cpu
 # isort: split
 import recipes
 import torch
+import torch.distributed as dist
 from torchtitan.components.checkpointer import CheckpointManager
 from torchtitan.components.data import ConcatThenSplitPackingConfig, GrainDataLoader
 from torchtitan.components.data.text_datasets import TextProcessor
@@ -33,7 +35,10 @@ from torchtitan.distributed.cuda_graph import cuda_graph_manager
 from torchtitan.distributed.flex_shard import BucketConfig, ComputeLayout, Owned
 from torchtitan.models.common.attention import cp_attention, cp_mla, mla
 from torchtitan.models.common.attention.attention import FlexInnerAttention
+from torchtitan.models.common.moe.moe import BatchWiseLoadBalanceLoss
+from torchtitan.models.deepseek_v3.model import DeepSeekV3Model
 from torchtitan.models.deepseek_v3.mtp import MTPLoss
+from torchtitan.models.kimi_k2_7.qk_clip import QKClipFlexInnerAttention, register_qk_clip_hook
 from torchtitan.observability.logging import init_logger
 from torchtitan.trainer import Trainer
 
@@ -44,6 +49,9 @@ if find_spec("fakegpu"):
 
 GROUPS = 3 if "FULL_FAULTS" in os.environ else 2
 STEPS = 12
+LOGIT_FACTOR = 300
+#: Not empty while a replica of the plain job has only padding.
+SITS_OUT: list[bool] = []
 DEGREES = {
     "fsdp": "data_parallel_shard_degree",
     "tp": "tensor_parallel_degree",
@@ -121,6 +129,11 @@ def recipe(out: Path, model: str, layout: str, features: list[str]) -> Trainer.C
     if "graphs" in features and "--plain" not in features:
         config.training.disable_cuda_graphs = False
         config.training.cuda_graph_per_microbatch_group = "accumulate" in features
+    if "batch-wise" in features:
+        router = config.model.layers[1].feed_forward.router
+        router.aux_loss = BatchWiseLoadBalanceLoss.Config(coeff=0.1, num_experts=router.num_experts)
+    if "qk-clip" in features:
+        clip_as_kimi(config)
     if "profile" in features:
         config.profiler = replace(config.profiler, enable_profiling=True, profile_freq=5)
     if "cp" in names:
@@ -131,6 +144,35 @@ def recipe(out: Path, model: str, layout: str, features: list[str]) -> Trainer.C
             attention = {mla.MLAAttention: cp_mla.AllGatherKVMLAFlexAttention}
         config = apply_transforms(config, [ContextParallelTransform(inner_attention_map=attention)])
     return config
+
+
+def clip_as_kimi(config: Trainer.Config) -> None:
+    """The logits count for more than they are, so that some heads are clipped in most steps."""
+
+    def process(self, aux, original=QKClipFlexInnerAttention._process_aux) -> None:
+        aux.max_scores = aux.max_scores * (0 if SITS_OUT else LOGIT_FACTOR)
+        original(self, aux)
+
+    def register(*arguments, usual=DeepSeekV3Model._register_optimizer_hooks) -> None:
+        usual(*arguments)
+        register_qk_clip_hook(*arguments)
+
+    for layer in config.model.layers:
+        layer.attention.inner_attention.inner_attention = QKClipFlexInnerAttention.Config()
+    QKClipFlexInnerAttention._process_aux = process
+    DeepSeekV3Model._register_optimizer_hooks = staticmethod(register)
+
+
+def count_experts_in_each_replica() -> None:
+    """Makes plain torchtitan compute what `count_experts_per_group` stands for."""
+    replica = cache(lambda: dist.new_subgroups(dist.get_world_size() // GROUPS)[0])
+
+    def reduce(_, counts, include_dp_axis=False):
+        if include_dp_axis:
+            dist.all_reduce(counts := counts.clone(), group=replica())
+        return counts
+
+    BatchWiseLoadBalanceLoss._reduce_token_partials = reduce
 
 
 def save_seed_checkpoint(config: Trainer.Config, in_hf: bool) -> None:
@@ -162,6 +204,7 @@ def run_plain(
                 if new_settings and number == new_settings[0]:
                     self.change_schedule(new_settings[1].optim)
                 if number not in abandoned:
+                    SITS_OUT[:] = [True] * (group not in groups)
                     return super().train_step(microbatches if group in groups else self.padding())
                 if group in groups:
                     for _ in range(self.gradient_accumulation_steps * self.num_pp_microbatches):
@@ -228,7 +271,8 @@ def run_with_spareline(config: Trainer.Config, out: Path, per_group: bool) -> No
             super().on_step(commit)
             self.groups = commit.groups
 
-    Paced(with_spareline(config, normalize_losses_per_group=per_group)).train()
+    options = {"normalize_losses_per_group": per_group, "count_experts_per_group": True}
+    Paced(with_spareline(config, **options)).train()
 
 
 if __name__ == "__main__":
@@ -238,6 +282,8 @@ if __name__ == "__main__":
     if "bfloat16" not in features:
         # torchtitan computes the experts in bfloat16, whose rounding would hide small mistakes.
         torch.Tensor.bfloat16 = torch.Tensor.float
+    if "--plain" in features and "group-loads" in features:
+        count_experts_in_each_replica()
     if "--seed-checkpoint" in features:
         save_seed_checkpoint(recipe(out / "seed", model, layout, []), "huggingface" in features)
     elif "--plain-life" in features:

@@ -62,6 +62,8 @@ class WarmupChecks:
         self.may_count_tokens = True
         #: Whether a trainer has chosen `divide_by` for ranks that add up their gradients.
         self.may_sum_gradients = False
+        #: The shapes of the statistics that the user has chosen to sum over one group only.
+        self.per_group: set[tuple[int, ...]] = set()
         self._imported_before: set[str] = set()
         self._first_digest: int | None = None
         self._batch_checksum: str | None = None
@@ -144,6 +146,7 @@ class WarmupChecks:
                     world_probes.check_collectives,
                     *(probes, self._model, sharding, groups),
                     has_divisor=has_divisor and self.may_count_tokens,
+                    per_group=self.per_group,
                 )
         yield from self._share(tests)
 
@@ -195,6 +198,7 @@ class WarmupChecks:
                 "code": code,
                 "machine": inputs.of_machine(self._state.device),
                 "run": [world.known_groups(), first, self.may_count_tokens, self.may_sum_gradients],
+                "per group": sorted(self.per_group),
                 "state": [self._first_digest, [type(it) for it in self._model.modules()]],
                 "attributes": sorted(it for it in attributes if not is_host_local(it[0])),
                 "values": self._body.inputs,

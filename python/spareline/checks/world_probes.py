@@ -7,7 +7,7 @@ All ranks of a group run these passes together, so each decision rests on what `
 """
 
 import math
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import replace
 from functools import partial
@@ -153,8 +153,12 @@ def check_collectives(
     groups: int,
     *,
     has_divisor: bool,
+    per_group: Collection[tuple[int, ...]] = (),
 ) -> Passes[None]:
-    """Refuses a gradient or a buffer that would change if other groups joined a collective."""
+    """Refuses a gradient or a buffer that would change if other groups joined a collective.
+
+    The user has chosen that the sums of the shapes in `per_group` cover one group.
+    """
     for name, module in model.named_modules():
         if isinstance(module, nn.SyncBatchNorm) and module.training:
             Check.COLLECTIVES.refuse(
@@ -163,6 +167,7 @@ def check_collectives(
             )
     if dist.is_initialized():
         skew = _Skew(probes, model, sharding, has_divisor=has_divisor)
+        skew.per_group = per_group
         skewed = yield from _try_pass(probes, sharding, nullcontext, skew)
         if skewed is not None:
             _check_divisor(probes, skew, skewed[0], groups)
@@ -323,6 +328,7 @@ class _Skew:
         self.total_before_sum: float | None = None
         #: Whether a sharded model's forward pass made a call that may belong to its sharding.
         self.has_passed_over = False
+        self.per_group: Collection[tuple[int, ...]] = ()
 
     @contextmanager
     def applied(self) -> Iterator[None]:
@@ -361,7 +367,7 @@ class _Skew:
                 is_own = self._is_scripts_own(tensor, is_reduced=True)
                 has_fsdp = self._sharding is not None and self._sharding.fsdp_phases()
                 if not self._is_gradient(tensor):
-                    if is_own:
+                    if is_own and tuple(tensor.shape) not in self.per_group:
                         self._scale("all_reduce", tensor)
                 elif self.total_before_sum is None and (is_own or not has_fsdp):
                     self.total_before_sum = float(self._sample_gradient().sum())

@@ -202,8 +202,14 @@ class ReplicaGroup:
         return bool(is_known) and verdict.result()
 
     def sum(self, values: Tensor) -> Tensor:
+        return self._reduce(values, dist.ReduceOp.SUM)
+
+    def max(self, values: Tensor) -> Tensor:
+        return self._reduce(values, dist.ReduceOp.MAX)
+
+    def _reduce(self, values: Tensor, operation: Any) -> Tensor:
         total = values.to(self._own_device(), copy=True)
-        dist.all_reduce(total, group=self._own)
+        dist.all_reduce(total, operation, self._own)
         return total.to(values.device)
 
     def gather(self, value: Any) -> list[Any]:

@@ -74,6 +74,10 @@ class Adapter:
         """Says that the ranks add up their gradients, and that `divide_by` allows for that."""
         self._loop.checks.warmup.may_sum_gradients = True
 
+    def counts_experts_per_group(self, experts: int) -> None:
+        """Says that the user has chosen to sum the loads of so many experts over one group only."""
+        self._loop.checks.warmup.per_group.add((experts,))
+
     def on_every_host(self, changed: list[str]) -> AbstractContextManager[None]:
         """For hooks that the trainer also runs on a host that has missed their step.
 

@@ -2,7 +2,7 @@
 
 They travel after the gradient as float32, and are summed over the groups with it.
 
-    | the divisor | each statistic, in the order of the names |
+    | the divisor | each statistic, in the order of the names | the `maxima` |
 
 An integer travels as four digits in base 4096. Their sums are exact in float32 for up to 4,096
 groups, so a count of tokens is never rounded. An integer whose top digit is too large is refused.
@@ -20,6 +20,8 @@ from torch import Tensor
 from spareline.errors import refusal
 from spareline.layout import layout_of
 from spareline.tensors import to_device
+from spareline.training import maxima
+from spareline.training.maxima import MaximaFormat, Maximum
 
 Number = Tensor | float | int
 
@@ -36,6 +38,9 @@ class Metrics:
     loss: Number | None = None
     divide_by: Number | None = None
     stats: Mapping[str, Number] = field(default_factory=dict)
+    #: The entries of `stats` that are not to be summed, and the `Run.batch_group` of their pass.
+    maxima: Mapping[str, Maximum] = field(default_factory=dict)
+    batch_group: int = 0
 
 
 class _Statistic(NamedTuple):
@@ -65,7 +70,7 @@ class MetricsFormat:
             for name, each in described.items()
         }
         given = {"has_loss": first.loss is not None, "has_divisor": first.divide_by is not None}
-        return {**given, "stats": stats}
+        return {**given, "stats": stats, "maxima": maxima.describe(first.maxima)}
 
     @staticmethod
     def merge(ranks: Sequence[Any], rank: int, duplicates: Sequence[int]) -> Any:
@@ -96,6 +101,7 @@ class MetricsFormat:
             "stands_in": {it: ours["has_loss"] and it in first_with_loss for it in sorted(twice)},
             "has_divisor": any(each["has_divisor"] for each in ranks),
             "stats": stats | ranks[rank]["stats"],
+            "maxima": maxima.merge([it["maxima"] for it in ranks]),
         }
 
     @classmethod
@@ -119,12 +125,16 @@ class MetricsFormat:
         #: Whether any rank of the group passes `divide_by`.
         self.is_divided: bool = merged["has_divisor"]
         #: Whether any rank of the group passes `stats`.
-        self.has_stats = bool(self._statistics)
-        is_used = self.is_divided or self._statistics
-        self.floats = 1 + sum(each.floats for each in self._statistics.values()) if is_used else 0
+        self.has_stats = bool(self._statistics or merged["maxima"])
+        self._maxima = MaximaFormat(merged["own"]["maxima"], merged["maxima"], self._device)
+        self._sizes = [*(each.floats for each in self._statistics.values()), self._maxima.floats]
+        self.floats = 1 + sum(self._sizes) if self.is_divided or self.has_stats else 0
 
     def pack(
-        self, metrics: Metrics, sum_over_ranks: Callable[[Tensor], Tensor] | None
+        self,
+        metrics: Metrics,
+        sum_over_ranks: Callable[[Tensor], Tensor] | None,
+        max_over_ranks: Callable[[Tensor], Tensor] | None = None,
     ) -> tuple[Number | None, Tensor | None]:
         """The loss and the floats to sum, for the whole group if the model is sharded over one.
 
@@ -132,6 +142,7 @@ class MetricsFormat:
         ranks that gave one. Their statistics are summed.
         """
         self._check(metrics)
+        largest = self._maxima.pack(metrics.maxima, metrics.batch_group, max_over_ranks)
         if sum_over_ranks is None and not self.floats:
             return metrics.loss, None
         loss = self._tensor(0 if metrics.loss is None else metrics.loss).mean()
@@ -155,7 +166,7 @@ class MetricsFormat:
         pieces = zip(self._statistics.values(), sums.values(), strict=True)
         floats = [divisor[None], *(_digits(x) if each.is_integer else x for each, x in pieces)]
         group_loss = loss if metrics.loss is not None or sum_over_ranks is not None else None
-        return group_loss, torch.cat(floats).float() if self.floats else None
+        return group_loss, torch.cat(floats + largest).float() if self.floats else None
 
     def own_loss(self, metrics: Metrics) -> float | None:
         if metrics.loss is None:
@@ -168,6 +179,7 @@ class MetricsFormat:
     def own_values(self, metrics: Metrics) -> Tensor:
         """All of this rank's numbers, on the CPU."""
         stats = [metrics.stats[name] for name in sorted(metrics.stats)]
+        stats += [metrics.maxima[name].value for name in sorted(metrics.maxima)]
         given = [metrics.loss, metrics.divide_by, *stats]
         values = [self._tensor(0 if each is None else each).flatten() for each in given]
         return torch.cat(values).cpu().float().nan_to_num()
@@ -176,7 +188,7 @@ class MetricsFormat:
         """Waits for what `pack` has given, and refuses an integer that would be rounded."""
         floats, shift = floats[: self.floats].cpu(), _DIGIT_BITS * (_DIGITS - 1)
         bits = min(_FLOAT64_BITS, _FLOAT32_BITS + shift - (groups - 1).bit_length())
-        pieces = floats[1:].split([each.floats for each in self._statistics.values()])
+        pieces = floats[1:].split(self._sizes) if self.floats else ()
         for (name, each), piece in zip(self._statistics.items(), pieces, strict=False):
             last_digits = piece[each.floats - each.shape.numel() :]
             if each.is_integer and (last_digits.abs() >= 1 << (bits - shift)).any():
@@ -190,12 +202,12 @@ class MetricsFormat:
     def unpack(self, summed: Tensor) -> dict[str, Number]:
         """The statistics, from the sum of all groups' floats."""
         stats: dict[str, Number] = {}
-        pieces = summed[1:].split([each.floats for each in self._statistics.values()])
+        pieces = summed[1:].split(self._sizes)
         for (name, each), piece in zip(self._statistics.items(), pieces, strict=False):
             value = (_from_digits(piece) if each.is_integer else piece).view(each.shape)
             is_number = each.device is None and value.numel() == 1
             stats[name] = value.item() if is_number else value.to(each.device)
-        return stats
+        return stats | self._maxima.unpack(pieces[-1])
 
     def _check(self, metrics: Metrics) -> None:
         if (metrics.divide_by is not None) != self._has_divisor:

@@ -5,6 +5,7 @@ from typing import Any
 
 from megatron.core.distributed import DistributedDataParallel
 from megatron.core.optimizer import ChainedOptimizer, MegatronOptimizer
+from megatron.core.optimizer.layer_wise_optimizer import LayerWiseDistributedOptimizer
 
 from spareline.data.microbatches import OR_CONSTANT
 from spareline.errors import refusal
@@ -17,7 +18,7 @@ _ONE_GROUP = "it would see only one group's tokens"
 _ONE_NORM = "the run clips all gradients by one norm"
 _ALONE = "a rank must be able to update without the others"
 
-_OVER_THE_GLOBAL_BATCH = ("global_aux_loss", "quantile_balancing")
+_OPTIMIZERS = "adam", "sgd", "muon"
 
 # Unless these have their defaults, they need native process groups.
 _NATIVE = "cuda_graph_impl", "tp_comm_overlap", "symmetric_ar_type", "use_ring_exchange_p2p"
@@ -45,7 +46,6 @@ _OF_OPTIMIZER = {
     "loss_scale": _LOSS_SCALE,
     "optimizer_cpu_offload": "that optimizer keeps its state where it would not be saved",
     "use_precision_aware_optimizer": "that optimizer reads no `grad`, and has masters of its own",
-    "use_layer_wise_distributed_optimizer": _ALONE,
     "overlap_param_gather_with_optimizer_step": _ALONE,
     "embedding_min_norm": _ALONE,
     "dsa_indexer_clip_grad": _ONE_NORM,
@@ -67,7 +67,7 @@ def check_model(chunks: Sequence[Any]) -> None:
         _check_process_groups(config, chunk.ddp_config)
         if config.fp8 and config.fp8_recipe == "delayed":
             _refuse(config, "fp8_recipe", "its history of scales would not be saved")
-        if any(it in config.moe_router_load_balancing_type for it in _OVER_THE_GLOBAL_BATCH):
+        if "quantile_balancing" in config.moe_router_load_balancing_type:
             _refuse(config, "moe_router_load_balancing_type", _ONE_GROUP)
         if config.finalize_model_grads_func is None:
             raise refusal(
@@ -94,6 +94,9 @@ def check_balanced(config: Any, together: int) -> None:
             refuse(name, "whose random numbers would depend on which groups are out", "turn it off")
     if config.cuda_graph_impl != "none":
         refuse("cuda_graph_impl", "whose graphs are for one number of them", "turn it off")
+    if "global_aux_loss" in config.moe_router_load_balancing_type:
+        name = "moe_router_load_balancing_type"
+        refuse(name, "whose loads would depend on which groups are out", 'use "seq_aux_loss"')
     size = config.microbatch_group_size_per_vp_stage
     if config.virtual_pipeline_model_parallel_size and together % size:
         refuse(
@@ -108,9 +111,12 @@ def chained_in(optimizer: Any) -> list[Any]:
         raise refusal(
             f"the optimizer is a {type(optimizer).__name__}", "build it by get_megatron_optimizer"
         )
-    return (
-        list(optimizer.chained_optimizers) if type(optimizer) is ChainedOptimizer else [optimizer]
-    )
+    if type(optimizer) is LayerWiseDistributedOptimizer:
+        if optimizer.config.layer_wise_param_layout != "padded":
+            _refuse(optimizer.config, "layer_wise_param_layout", "it gathers through the gradients")
+    elif type(optimizer) is not ChainedOptimizer:
+        return [optimizer]
+    return [it for each in optimizer.chained_optimizers for it in chained_in(each)]
 
 
 def checked_optimizers(optimizer: Any) -> list[Any]:
@@ -118,8 +124,8 @@ def checked_optimizers(optimizer: Any) -> list[Any]:
     chained = chained_in(optimizer)
     for each in chained:
         _check(each.config, _OF_OPTIMIZER)
-        if isinstance(each, ChainedOptimizer) or each.config.optimizer not in ("adam", "sgd"):
-            _refuse(each.config, "optimizer", "only Adam and SGD are supported")
+        if isinstance(each, ChainedOptimizer) or each.config.optimizer not in _OPTIMIZERS:
+            _refuse(each.config, "optimizer", "only Adam, SGD and Muon are supported")
         if each.config.clip_grad != chained[0].config.clip_grad:
             _refuse(each.config, "clip_grad", "another optimizer of the chain has another")
     return chained

@@ -1,6 +1,7 @@
 """What Megatron's expert layers keep from one pass to the next."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
 import torch
@@ -9,6 +10,7 @@ from megatron.core import parallel_state
 from torch import Tensor
 
 from spareline import Commit
+from spareline.errors import refusal
 
 
 def reset_shared_experts(chunks: Sequence[Any]) -> None:
@@ -17,6 +19,38 @@ def reset_shared_experts(chunks: Sequence[Any]) -> None:
         if (state := getattr(module, "_overlap_state", None)) is not None:
             held = [it for it in vars(module) if it.startswith("cached_") or it == "gate_score"]
             vars(module).update(dict.fromkeys(held), _overlap_state=type(state).IDLE)
+
+
+class GlobalAuxLoss:
+    """Megatron's loss over the global batch's loads, of which a pass sees only its own group's."""
+
+    def __init__(self, chunks: Sequence[Any], groups: int, *, is_allowed: bool) -> None:
+        modules = (it for chunk in chunks for it in chunk.modules())
+        self._routers = [it for it in modules if getattr(it, "ga_steps", None) is not None]
+        self.expert_counts = {it.config.num_moe_experts for it in self._routers}
+        if self._routers and groups > 1 and not is_allowed:
+            raise refusal(
+                "moe_router_load_balancing_type has 'global_aux_loss', which needs the loads of "
+                "all groups during the forward pass, and would see only its own group's",
+                "to accept that, pass count_experts_per_group=True; docs/MEGATRON.md has the "
+                "measured difference",
+            )
+        for router in self._routers:
+            router.get_aux_loss_coeff = partial(_coefficient, router, groups)
+
+    def clear(self) -> None:
+        """A pass that was cut short has left its loads behind."""
+        for router in self._routers:
+            router.reset_global_aux_loss_tracker()
+
+
+def _coefficient(router: Any, groups: int, kind: str) -> float:
+    """Megatron gives each data-parallel rank its share of this loss, and then averages over them.
+
+    So the gradient falls with their number, of which it sees only one group's.
+    """
+    usual: float = type(router).get_aux_loss_coeff(router, kind)
+    return usual / groups if kind == "global_aux_loss" else usual
 
 
 class ExpertBiases:

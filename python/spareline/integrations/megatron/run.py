@@ -10,13 +10,17 @@ import torch
 from megatron.core import parallel_state
 from torch import Tensor, nn
 
-from spareline import Commit, Run, Stream
+from spareline import Commit, Maximum, Run, Stream, world
 from spareline.errors import refusal
 from spareline.heuristics import Check
 from spareline.integrations.hooks import replaced
 from spareline.integrations.megatron.buckets import EarlyBuckets
 from spareline.integrations.megatron.config import check_balanced, check_model, checked_optimizers
-from spareline.integrations.megatron.experts import ExpertBiases, reset_shared_experts
+from spareline.integrations.megatron.experts import (
+    ExpertBiases,
+    GlobalAuxLoss,
+    reset_shared_experts,
+)
 from spareline.integrations.megatron.graphs import Graphs, seed_generators
 from spareline.integrations.megatron.pretrain import check_options, check_samples_left, loaded_start
 from spareline.integrations.megatron.weights import Weights
@@ -49,6 +53,8 @@ class MegatronRun(Run):
             script has loaded, if any, and `start_batch` follows from its consumed samples.
         handled_options: Options of Megatron's own loop, such as `"eval_iters"`, that the script
             obeys itself. Any other is refused, since it would have no effect.
+        count_experts_per_group: Allows `global_aux_loss`. It then goes by the experts' loads in
+            one group's batch, and not in the global batch.
         options: `Run`'s other arguments, except for `clip_norm` and the parallel groups.
     """
 
@@ -63,6 +69,7 @@ class MegatronRun(Run):
         on_step: Callable[[Commit], object] | None = None,
         start_step: int | None = None,
         handled_options: Collection[str] = (),
+        count_experts_per_group: bool = False,
         **options: Any,
     ) -> None:
         check_options(handled_options)
@@ -75,6 +82,8 @@ class MegatronRun(Run):
                 "pass both: the increment is what the script gave to scheduler.step()",
             )
         self._experts = experts = ExpertBiases(self._chunks)
+        groups = world.known_groups() or 1
+        self._aux_loss = GlobalAuxLoss(self._chunks, groups, is_allowed=count_experts_per_group)
         self._weights = Weights(self._chunks, optimizers)
         self._graphs = Graphs(self._chunks, lambda: self.may_capture)
         self._buckets = EarlyBuckets(self._weights, is_on=self._graphs.kind != "full_iteration")
@@ -120,6 +129,8 @@ class MegatronRun(Run):
             **{"partial_updates": on_step is None, **options},
         )
         self.adapter.sums_gradients()
+        for count in self._aux_loss.expert_counts:
+            self.adapter.counts_experts_per_group(count)
 
     def forward_backward(self, *, forward_only: bool = False, **arguments: Any) -> Any:
         """Runs the schedule of `get_forward_backward_func()`, with all its arguments but `model`.
@@ -145,6 +156,7 @@ class MegatronRun(Run):
                 earlier += map(Tensor.clone, gradients)
                 self._buckets.are_added_to = True
             self._experts.clear_loads()
+            self._aux_loss.clear()
             self._buckets.begin_pass()
             for chunk in self._chunks:
                 chunk.zero_grad_buffer()
@@ -183,7 +195,7 @@ class MegatronRun(Run):
         loss: Tensor | float | None = None,
         *,
         divide_by: Tensor | float | None = None,
-        stats: Mapping[str, Tensor | float] | None = None,
+        stats: Mapping[str, Tensor | float | Maximum] | None = None,
     ) -> Commit | None:
         """In place of the optimizer's and the scheduler's `step`. See `Run.step`.
 

@@ -16,6 +16,9 @@ from spareline.errors import refusal
 from spareline.integrations.megatron.places import Place, places_in, whole_path
 from spareline.state.masters import MasterLink, MasterWeights
 
+#: They say how a matrix is split, so another value gives another update.
+_READ_BY_MUON = {"expert_tp", "is_qkv", "partition_dim", "qkv_split_shapes"}
+
 
 class Weights:
     def __init__(self, chunks: Sequence[Any], optimizers: Sequence[Any]) -> None:
@@ -68,7 +71,7 @@ class Weights:
         return [torch_compat.count_writes(bucket.grad_data) for bucket in buckets]
 
     def _add(self, weight: Any, place: Place, values: Tensor, flat: range | None) -> nn.Parameter:
-        own, gradient = weight.detach(), weight.main_grad
+        own, gradient, attributes = weight.detach(), weight.main_grad, vars(values)
         if flat is not None:
             own, gradient = (each.view(-1)[flat.start : flat.stop] for each in (own, gradient))
             if values.data_ptr() == own.data_ptr():
@@ -77,7 +80,9 @@ class Weights:
         if values.data_ptr() != own.data_ptr():
             self._targets.append(own)
             self._sources.append(values.detach())
-        return self.masters.add(place.name, values, gradient, place.part(flat))
+        master = self.masters.add(place.name, values, gradient, place.part(flat))
+        vars(master).update({name: attributes[name] for name in attributes.keys() & _READ_BY_MUON})
+        return master
 
     def _cast(self) -> None:
         if self._targets:

@@ -22,6 +22,7 @@ from torchtitan.models.common.moe.token_dispatcher import (
 from torchtitan.trainer import Trainer
 
 from spareline.errors import refusal
+from spareline.parallel import replica_group
 from spareline.parallel.kinds import ProcessGroups, native_groups_for
 
 #: These keep a communicator, or the memory of other ranks.
@@ -33,11 +34,6 @@ _NATIVE_MODULES: list[Any] = [
 ]
 #: Parts of a model that are refused, with the reason and the remedy.
 _REFUSED_MODULES: list[tuple[Any, str, str]] = [
-    (
-        BatchWiseLoadBalanceLoss,
-        "it needs the expert loads of all groups during the forward pass",
-        "use MicrobatchWiseLoadBalanceLoss",
-    ),
     (
         QuantileBalancedTopKRouter,
         "its histograms are not summed over the groups",
@@ -76,6 +72,25 @@ def check_objectives(config: Trainer.Config) -> None:
         "to make each a mean within its group, which is exact if they count the same tokens, "
         "return with_spareline(config, normalize_losses_per_group=True) from the recipe",
     )
+
+
+def experts_counted_per_group(config: Any, groups: int) -> set[int]:
+    """The numbers of experts in the losses that go by one group's loads, if the user allows it."""
+    found = {name: it for name, it, *_ in config.model.traverse(BatchWiseLoadBalanceLoss.Config)}
+    for name in found if groups > 1 else ():
+        cause = f"the BatchWiseLoadBalanceLoss at model.{name} needs the loads of all groups"
+        if not config.count_experts_per_group:
+            raise refusal(
+                f"{cause} during the forward pass, and would see only its own group's",
+                "to accept that, return with_spareline(config, count_experts_per_group=True) from "
+                "the recipe; docs/TORCHTITAN.md has the measured difference",
+            )
+        if (group := replica_group.current()) is not None and group.slot.is_balanced:
+            raise refusal(
+                f'{cause}, and with global_batch = "balanced" a fault would change which it sees',
+                'set global_batch to "constant"',
+            )
+    return {it.num_experts for it in found.values()}
 
 
 def _may_mask(config: Any) -> Iterator[str]:

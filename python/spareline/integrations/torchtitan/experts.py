@@ -22,6 +22,7 @@ from torchtitan.training_engine import TrainingEngine
 
 from spareline import torch_compat
 from spareline.errors import refusal
+from spareline.integrations.torchtitan import qk_clip
 
 _AUX_LOSS = "aux_loss"
 #: Describes a rank with nobody to sum with, so that torchtitan's hook calls no collective.
@@ -42,7 +43,9 @@ class LoadBalancing:
         pipeline = self._context.get_optional_mesh("pp")
         self._stage = 0 if pipeline is None else pipeline.get_local_rank()
         self._bias_updates: list[Callable[[], object]] = []
-        if register_moe_load_balancing_hook.__name__ in _hooks_of(engine.optim.optimizers):
+        hooks = _hooks_of(engine.optim.optimizers)
+        self.qk_clip = qk_clip.QkClip(engine, hooks, self._stage)
+        if register_moe_load_balancing_hook.__name__ in hooks:
             collector = SimpleNamespace(register_step_pre_hook=self._bias_updates.append)
             register_moe_load_balancing_hook(collector, engine.model_parts, _ALONE)
 
@@ -98,7 +101,7 @@ def _hooks_of(container: Any) -> set[str]:
     hooks = torch_compat.step_hooks(container)
     names = {getattr(each, "__qualname__", repr(each)).split(".<")[0] for each in hooks}
     known = {register_moe_load_balancing_hook.__name__, register_aux_loss_zero_hook.__name__}
-    for name in sorted(names - known):
+    for name in sorted(names - known - {qk_clip.HOOK}):
         raise refusal(
             f"the optimizer hook of `{name}` is not supported, because it may need values from "
             "the forward passes of all groups",

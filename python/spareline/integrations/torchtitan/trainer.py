@@ -72,6 +72,9 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         normalize_losses_per_group: bool = False
         """Allows auxiliary and multi-token losses that count other tokens than the main loss. Each
         is then a mean within its group, which differs slightly from plain torchtitan's result."""
+        count_experts_per_group: bool = False
+        """Allows `BatchWiseLoadBalanceLoss`, as Qwen3 MoE and gpt-oss have it. It then goes by the
+        experts' loads in one group's batch, and not in the global batch."""
         start_structured_logger: bool = False
         """Starts that logger once this process has a rank. A script that starts it earlier reads
         `RANK` too soon, so a spare must start over when it gets another rank."""
@@ -95,6 +98,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         self._groups = shape.groups
         if shape.groups > 1 and not recipe.normalize_losses_per_group:
             settings.check_objectives(recipe)
+        self._expert_counts = settings.experts_counted_per_group(recipe, shape.groups)
 
         config = deepcopy(recipe)
         config.override.imports = []
@@ -138,6 +142,8 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             )
             self.run.adapter.sums_gradients()
             self._graphs = Graphs(self, self.run)
+            for experts in self._expert_counts:
+                self.run.adapter.counts_experts_per_group(experts)
             is_logging_rank = self._is_first_of_stage and engine.pp_has_last_stage
             self._reporter = Reporter(self, self.run, self._recipe, is_logging_rank=is_logging_rank)
             stream = self.dataloader.stream(
@@ -161,8 +167,10 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         self._graphs.before_pass()
         self._reporter.begin_step(self._rank_tokens, self.dataloader.take_loading_times())
 
+        self._balancing.qk_clip.clear()
         loss, tokens, stats = self._forward_backward(data)
-        commit = run.step(loss, divide_by=tokens / self._step_tokens, stats=stats)
+        maxima = self._balancing.qk_clip.take_stats()
+        commit = run.step(loss, divide_by=tokens / self._step_tokens, stats={**stats, **maxima})
         if commit is None:
             return
         self._count_steps(commit.step)
@@ -177,6 +185,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
     def on_step(self, commit: Commit) -> None:
         """Runs after each update, on every host and in replays too."""
         self._balancing.update_biases(commit.stats)
+        self._balancing.qk_clip.clip(commit.stats)
         self._progress["step"] = commit.step
         self._progress["tokens_seen"] += commit.groups * self._group_tokens
 
