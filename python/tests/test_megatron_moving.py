@@ -42,7 +42,12 @@ def example(cluster: Cluster, name: str) -> Path:
     return script
 
 
-FULL = [(2, ""), (2, "--tensor-model-parallel-size 2 --swiglu"), (1, "--bf16")]
+# The keys' bias has no gradient but rounding errors, which Adam would make into whole updates.
+FULL = [
+    (2, ""),
+    (2, "--tensor-model-parallel-size 2 --swiglu"),
+    (1, "--bf16 --disable-bias-linear"),
+]
 
 
 @pytest.mark.parametrize(("ranks", "case"), [(1, ""), *FULL * IS_FULL])

@@ -15,9 +15,15 @@ import test_torchtitan
 import titan_script
 from cluster import PATIENCE_S, Cluster
 from spareline import BadInputError
-from spareline.integrations.torchtitan import write_checkpoint, write_hugging_face
+from spareline.integrations.torchtitan import (
+    DataPhase,
+    with_spareline,
+    write_checkpoint,
+    write_hugging_face,
+)
 from spareline.layout import local
 from test_torchtitan import GROUPS, LOSS, build, logged, only_in_full, ranks_of, weights  # noqa: F401
+from titan_moving_script import CHANGE
 
 pytestmark = test_torchtitan.pytestmark
 
@@ -92,6 +98,42 @@ def test_a_run_moves_in_and_out_through_a_kill_and_a_blackout(cluster: Cluster, 
         weights(cluster.out / it / f"checkpoint/step-{step + 2}") for it in ("moving", "whole")
     )
     assert all((final[k] - it).norm() < 1e-4 * it.norm() for k, it in expected.items())
+
+
+@pytest.mark.skipif(not test_torchtitan.IS_FULL, reason="`make test-torchtitan-full` runs this")
+def test_a_data_phase_is_what_plain_torchtitan_resumes_with_whatever_fails(cluster: Cluster):
+    shape = f"--groups {GROUPS} --spares 1 --checkpoint-every 5 --set global_batch=constant"
+    launch = shape, SCRIPT, cluster.out, "phases", "llama", "none"
+    cluster.launch(*launch)
+    cluster.until("a step had committed", cluster.commits)
+    cluster.send(SIGKILL, cluster.holder(0))
+    cluster.until("the phase had begun", lambda: CHANGE + 1 in cluster.commits())
+    cluster.black_out()
+    cluster.launch(*launch)
+    cluster.train(groups=GROUPS, steps=3)
+    (cluster.out / "finish").touch()
+    cluster.finish()
+
+    plain(cluster, "mixed", "llama none", [ALL] * (CHANGE - 1))
+    plain(cluster, "remixed", "llama none", log := cluster.log())
+    final = weights(cluster.out / f"phases/checkpoint/export/step-{len(log)}")
+    expected = weights(cluster.out / f"moving/checkpoint/step-{len(log)}")
+    assert all((final[k] - it).norm() < 1e-4 * it.norm() for k, it in expected.items())
+    tokens = [logged(cluster.out / it)["n_tokens_seen"][len(log)] for it in ("phases", "moving")]
+    assert tokens[0] == tokens[1]
+
+
+@pytest.mark.parametrize(
+    ("phases", "cause"),
+    [
+        ({1: DataPhase()}, "from 2 on"),
+        ({9: DataPhase(num_tokens_per_train_step=64 * GROUPS + 64)}, f"multiple of {64 * GROUPS}"),
+    ],
+)
+def test_a_data_phase_that_cannot_work_is_refused(build, tmp_path, phases, cause):  # noqa: F811
+    config = titan_script.recipe(tmp_path, "llama", "none", [])
+    with pytest.raises(BadInputError, match=cause):
+        build(config=with_spareline(config, data_phases=phases))
 
 
 @pytest.fixture

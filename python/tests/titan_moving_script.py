@@ -2,26 +2,48 @@
 
 `before` and `whole` are plain torchtitan, which follows OUT/log.json. Spareline goes on from the
 checkpoint of `before`, `convert` makes one of Spareline's, and `after` is plain torchtitan again.
+`phases` changes the mixture and the batch under Spareline, as `mixed` and `remixed` do without it.
 """
 
 import json
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 import titan_script
 
+# isort: split
+import torch
+from recipes import documents
+from torchtitan.components.data import DatasetMixConfig, WeightedDataset
 
-def recipe(out: Path, folder: str, model: str, layout: str):
-    config = titan_script.recipe(out / folder, model, layout, ["long-schedule"])
-    config.checkpointer.last_save_model_only = folder != "moving" or "before" not in sys.argv
-    return config
+#: The first step of the second phase, and its tokens for each rank.
+CHANGE, TOKENS = 7, 128
+
+
+def mixing(loader, share: float):
+    """Each source is packed by itself, and so keeps its own place when the shares change."""
+    packed = (replace(loader.dataset, dataset=documents(it)) for it in ("train", "validation"))
+    pairs = zip(packed, (share, 1 - share), strict=True)
+    parts = tuple(WeightedDataset(dataset=it, weight=weight) for it, weight in pairs)
+    return replace(loader, dataset=DatasetMixConfig(datasets=parts))
+
+
+def train_plainly(config, steps: int) -> None:
+    config.training.steps = steps
+    (trainer := config.build()).train()
+    trainer.close()
 
 
 if __name__ == "__main__":
     titan_script.init_logger()
-    titan_script.torch.Tensor.bfloat16 = titan_script.torch.Tensor.float
+    torch.Tensor.bfloat16 = torch.Tensor.float
     out, (part, model, layout, *steps) = Path(sys.argv[1]), sys.argv[2:]
-    config = recipe(out, "whole" if part == "whole" else "moving", model, layout)
+    folder = part if part in ("whole", "phases") else "moving"
+    config = titan_script.recipe(out / folder, model, layout, ["long-schedule"])
+    config.checkpointer.last_save_model_only = part not in ("before", "mixed")
+    first, second = mixing(config.dataloader, 0.8), mixing(config.dataloader, 0.3)
+    tokens = TOKENS * titan_script.GROUPS
     if part in ("before", "whole"):
         titan_script.run_plain(config, json.loads((out / "log.json").read_text()))
     elif part == "spareline":
@@ -29,10 +51,17 @@ if __name__ == "__main__":
     elif part == "convert":
         from spareline.integrations.torchtitan import write_checkpoint
 
-        write_checkpoint(
-            config, out / "all.safetensors", out / f"moving/checkpoint/step-{steps[0]}"
-        )
+        target = out / f"moving/checkpoint/step-{steps[0]}"
+        write_checkpoint(config, out / "all.safetensors", target)
+    elif part == "phases":
+        from spareline.integrations.torchtitan import DataPhase, with_spareline
+
+        phases = {CHANGE: DataPhase(dataloader=second, num_tokens_per_train_step=tokens)}
+        config = with_spareline(replace(config, dataloader=first), data_phases=phases)
+        titan_script.run_with_spareline(config, out, per_group=False)
     else:
-        config.training.steps = int(steps[0])
-        (trainer := config.build()).train()
-        trainer.close()
+        if part == "mixed":
+            config.dataloader = first
+        elif part == "remixed":
+            config.dataloader, config.training.num_tokens_per_train_step = second, tokens
+        train_plainly(config, int(steps[0]))

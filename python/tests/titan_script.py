@@ -83,7 +83,8 @@ def recipe(out: Path, model: str, layout: str, features: list[str]) -> Trainer.C
         pipeline_parallel_schedule="Interleaved1F1B" if "interleaved" in features else "1F1B",
     )
     options = {"num_mtp_layers": 1} if "mtp" in features else {}
-    config = getattr(recipes, model)(parallelism, 4 if "pp" in names else 2, **options)
+    layers = 4 if "pp" in names else 1 if model == "qwen3_moe" else 2  # Its layers are large.
+    config = getattr(recipes, model)(parallelism, layers, **options)
     config.dump_folder = str(out)
     config.training.steps = 100_000 if "faults" in features else STEPS
     config.optim.lr_scheduler.total_steps = config.training.steps

@@ -53,6 +53,7 @@ class ShardReader:
         self._iterator: Iterator[Any] = iter(())
         self._offset = 0
         self._since: int | None = None
+        self._phase = stream.phases.at(self.batch)
         self._workers, self._draws = WorkerWatch(), self._new_draws()
         #: The epoch in which the latest batch began.
         self._batch_epoch = self.shard.epoch
@@ -86,6 +87,8 @@ class ShardReader:
         """
         count = None if (schedule := self._stream.schedule) is None else schedule.at(self.batch)
         microbatches: list[Any] = []
+        if self.batch in self._stream.later_phases:
+            self._begin_phase()
         try:
             while len(microbatches) < (count or 1):
                 microbatches.append(self._private.take(self._read_own))
@@ -162,6 +165,17 @@ class ShardReader:
         origin = self._origin
         return origin.state if origin is not None and origin.epoch == self.shard.epoch else b""
 
+    def _begin_phase(self) -> None:
+        """The next loader takes over as it would at a resume point, and so gives the same."""
+        phase = self._stream.phases.at(self.batch)
+        if phase != self._phase and self._loader is not None:
+            point = replace(self.position(with_state=False), state=save_state(self.state()))
+            self.close()
+            self._phase = phase
+            self._open(point)
+            if self._loader is not None and self._loader.stateful is None:
+                raise TypeError("the loader has no state_dict from which it resumes exactly")
+
     def _new_draws(self) -> Draws:
         return Draws(self.shard, are_counted=self._counts_draws and self.shard.has_distinct_seeds)
 
@@ -212,7 +226,9 @@ class ShardReader:
         if lasting is None or self._since is None:
             self._since = None if lasting is None else shard.epoch - 1
         with workers_die_with_parent(), unshared_positions():
-            self._loader = self._stream.open(shard, lasting, keeps_places=self._keeps_places)
+            self._loader = self._stream.open(
+                shard, lasting, keeps_places=self._keeps_places, phase=self._phase
+            )
             self._offset = 0
             if start is not None and start.state and self._loader.stateful is not None:
                 self._loader.stateful.load_state_dict(load_state(start.state))

@@ -12,13 +12,16 @@ from typing import Any, Literal
 from spareline.data.batch import Request, Sizes, noting_requests
 from spareline.heuristics import Check
 
-Asker = Literal["the batch function", "the loop's body", "the stream"]
+Asker = Literal["the batch function", "the loop's body", "the stream", "the stream's source"]
 #: Datasets are told apart by their lengths. One may be asked for several sizes in each batch.
 _Key = tuple[Asker, int]
 #: A curriculum may pass another length in each batch. Those that were asked for last are kept.
 _DATASETS_MAX = 1024
 _OF_INDICES = "asks indices() for the size ", "indices({0: 8, 1000: 16}, len(dataset))"
-_OF_STREAM = "has microbatches=", "microbatches={0: 2, 1000: 4}"
+_WORDS = {
+    "the stream": ("has microbatches=", "microbatches={0: 2, 1000: 4}"),
+    "the stream's source": ("has the phases ", "Stream({0: build, 1000: build_next})"),
+}
 
 
 class SizeHistory:
@@ -54,6 +57,9 @@ class SizeHistory:
     def check_stream(self, microbatches: Sizes, batch: int) -> None:
         self._check("the stream", [Request(microbatches, 0, batch, 1)])
 
+    def check_phases(self, phases: Sizes, batch: int) -> None:
+        self._check("the stream's source", [Request(phases, 0, batch, 1)])
+
     def _take(self, asker: Asker, requests: list[Request], *, is_warmup: bool) -> None:
         if not is_warmup:
             return self._check(asker, requests)
@@ -71,7 +77,7 @@ class SizeHistory:
                 # The log may have gone on after that checkpoint, and the script be edited since.
                 last = max(last, it.batch - 1)
             if known and it.sizes.until(last) not in {each.until(last) for each in known}:
-                asks, example = _OF_STREAM if asker == "the stream" else _OF_INDICES
+                asks, example = _WORDS.get(asker, _OF_INDICES)
                 Check.BATCH_SIZE.refuse(
                     f"{asker} {asks}{it.sizes} in batch {it.batch}, but has "
                     f"had {' and '.join(sorted(map(str, known)))} before, so it would pass over "

@@ -50,6 +50,9 @@ class StreamShard:
         return derive_seed(self.run_seed, self.index, self.epoch, "shard") % (1 << 32)
 
 
+Build = Callable[[StreamShard], Iterable[Any]]
+
+
 class OpenLoader(NamedTuple):
     """A new loader for one epoch of one shard."""
 
@@ -70,7 +73,9 @@ class Stream:
         source: Best is a function from a `StreamShard` to a new iterable over that shard's batches.
             A `DataLoader` over a streaming Hugging Face dataset is split by
             `split_dataset_by_node`. Over any other `IterableDataset`, each host reads all batches
-            and keeps every n-th, which is correct but slow.
+            and keeps every n-th, which is correct but slow. To change the data, map the first batch
+            of each phase to its function, as in `{0: web, 5000: web_and_books}`. A phase's loader
+            begins with the `state_dict` at which the one before has stopped.
         epochs: The run finishes when the first shard has been read this often. By default, epochs
             follow one another without end.
         microbatches: If given, the loop gets a list of this many of the loader's batches. For a
@@ -85,7 +90,7 @@ class Stream:
 
     def __init__(
         self,
-        source: Callable[[StreamShard], Iterable[Any]] | DataLoader[Any] | IterableDataset[Any],
+        source: Build | Mapping[int, Build] | DataLoader[Any] | IterableDataset[Any],
         *,
         epochs: int | None = None,
         microbatches: int | Mapping[int, int] | None = None,
@@ -104,6 +109,10 @@ class Stream:
             )
         if isinstance(source, IterableDataset):
             source = DataLoader(source, batch_size=None)
+        #: The function of each phase but the first, by its first batch.
+        self.later_phases: dict[int, Build] = {}
+        if isinstance(source, Mapping):
+            source, self.later_phases = _split_phases(source)
         if not (is_streaming_loader(source) or callable(source)):
             raise refusal(f"Spareline cannot split a {type(source).__name__}", USE_A_FACTORY)
         if start is not None and isinstance(source, DataLoader):
@@ -125,11 +134,21 @@ class Stream:
         return None if self.microbatches is None else Sizes.of(self.microbatches)
 
     @property
+    def phases(self) -> Sizes:
+        """The number of each batch's phase, from 1."""
+        return Sizes.of({first: nth for nth, first in enumerate([0, *self.later_phases], 1)})
+
+    @property
     def is_split_by_spareline(self) -> bool:
         return isinstance(self.source, DataLoader)
 
     def open(
-        self, shard: StreamShard, lasting: object = None, *, keeps_places: bool = False
+        self,
+        shard: StreamShard,
+        lasting: object = None,
+        *,
+        keeps_places: bool = False,
+        phase: int = 1,
     ) -> OpenLoader:
         """With `keeps_places`, a dataset that picks samples by place is not split by files."""
         loader: Any
@@ -138,7 +157,8 @@ class Stream:
                 self.source, shard, lasting, self.uncopied, keeps_places
             )
         else:
-            loader, has_all_shards = self.source(shard), False
+            build = [self.source, *self.later_phases.values()][phase - 1]
+            loader, has_all_shards = build(shard), False
         if not getattr(loader, "in_order", True):
             raise refusal(
                 "the loader has in_order=False, so its batches cannot be read again in that order",
@@ -191,6 +211,16 @@ class Stream:
                 "but each epoch has new workers, and so would repeat the first",
                 "give it a set_epoch(epoch), and choose the samples by that",
             )
+
+
+def _split_phases(phases: Mapping[int, Build]) -> tuple[Build, dict[int, Build]]:
+    are_sound = all(type(at) is int and at >= 0 and callable(it) for at, it in phases.items())
+    if not are_sound or 0 not in phases:
+        raise refusal(
+            f"the stream's phases are {dict(phases)}",
+            "map the first batch of each phase to a function, from 0 on, as in {0: a, 1000: b}",
+        )
+    return phases[0], {first: phases[first] for first in sorted(phases)[1:]}
 
 
 def is_streaming_loader(source: object) -> bool:

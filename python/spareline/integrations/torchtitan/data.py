@@ -5,10 +5,10 @@ torchtitan builds one loader for a fixed data-parallel rank. Here the rank in th
 """
 
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import closing, suppress
 from dataclasses import dataclass, replace
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 from torchtitan.components.data.loader import BaseDataLoader, DataloaderExhaustedError
@@ -40,15 +40,25 @@ class GroupLoaders(Configurable):  # type: ignore[misc]
         self.data_parallel = (dp_rank, dp_world_size)
         self._loading_s: list[float] = []
 
-    def stream(self, microbatches: int, together: int = 1, load: Load | None = None) -> Stream:
+    def stream(
+        self,
+        microbatches: int | Mapping[int, int],
+        together: int = 1,
+        load: Load | None = None,
+        phases: Mapping[int, BaseDataLoader.Config] | None = None,
+    ) -> Stream:
         """A loader that runs out ends the run, as it does in plain torchtitan.
 
-        With `load`, the loaders go on from a checkpoint.
+        With `load`, the loaders go on from a checkpoint. `phases` has later ones, by first batch.
         """
         epochs = None if getattr(self._config, "repeat", False) else 1
-        start = None if load is None else self._start_from(load)
+        configs = {0: self._config, **(phases or {})}
         return Stream(
-            self._open, epochs=epochs, microbatches=microbatches, together=together, start=start
+            {first: partial(self._open, config) for first, config in configs.items()},
+            epochs=epochs,
+            microbatches=microbatches,
+            together=together,
+            start=None if load is None else self._start_from(load),
         )
 
     def take_loading_times(self) -> list[float]:
@@ -68,16 +78,16 @@ class GroupLoaders(Configurable):  # type: ignore[misc]
         def states(first: StreamShard) -> dict[int, Any]:
             new = {}
             for index in range(rank, first.count, ranks):
-                with closing(self._open(replace(first, index=index))) as loader:
+                with closing(self._open(self._config, replace(first, index=index))) as loader:
                     new[index] = loader.state_dict()
             load(merged := {key: it for state in new.values() for key, it in state.items()})
             return {index: {key: merged[key] for key in state} for index, state in new.items()}
 
         return lambda shard: (0, states(replace(shard, index=rank))[shard.index])
 
-    def _open(self, shard: StreamShard) -> "_TimedLoader":
+    def _open(self, config: BaseDataLoader.Config, shard: StreamShard) -> "_TimedLoader":
         place = {"dp_rank": shard.index, "dp_world_size": shard.count}
-        return _TimedLoader(self._config.build(**place, **self._arguments), self._loading_s)
+        return _TimedLoader(config.build(**place, **self._arguments), self._loading_s)
 
 
 class _TimedLoader:

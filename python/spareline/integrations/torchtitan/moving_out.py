@@ -25,6 +25,7 @@ from spareline.formats import FILE_BYTES_MAX, write_dcp, write_safetensors
 from spareline.integrations.torchtitan.data import GroupLoaders
 from spareline.integrations.torchtitan.export import OWNER
 from spareline.integrations.torchtitan.moving_in import whole_model
+from spareline.integrations.torchtitan.phases import loaders_of
 
 _WEIGHTS = (".safetensors", ".safetensors.index.json", ".bin", ".bin.index.json", ".pth", ".pt")
 
@@ -132,7 +133,7 @@ def _loader_state(shard: int) -> Any:
     recipe, data = _reading
     group, rank = divmod(shard, ranks := len(data.points))
     points, groups = data.points[rank], len(data.next_batches)
-    assert points.reading is not None and isinstance(points.reading.microbatches, int)
+    assert points.reading is not None
     loaders = GroupLoaders.around(recipe.dataloader).build(
         dp_rank=rank,
         dp_world_size=ranks,
@@ -140,7 +141,9 @@ def _loader_state(shard: int) -> Any:
         max_context_length=recipe.training.max_context_length,
         num_tokens_per_microbatch=recipe.training.num_tokens_per_microbatch_per_dp_rank,
     )
-    source = StreamSource(loaders.stream(points.reading.microbatches), points)
+    noted = points.reading.microbatches
+    sizes = noted if isinstance(noted, int) else dict(noted or ())
+    source = StreamSource(loaders.stream(sizes, phases=loaders_of(recipe)), points)
     if not source.has_facts(data.facts, points.reading):
         raise refusal(
             "the recipe's data loader begins with another batch than the run's did",

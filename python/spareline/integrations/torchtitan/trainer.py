@@ -9,7 +9,7 @@ import inspect
 import logging
 from collections.abc import Iterable
 from copy import deepcopy
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from functools import partial
 from typing import Any
 
@@ -25,9 +25,10 @@ from torchtitan.tools import utils
 from torchtitan.trainer import Trainer
 
 from spareline import Commit, Run, init_process_group
+from spareline.data.batch import Sizes
 from spareline.errors import refusal
 from spareline.integrations.hooks import overrides
-from spareline.integrations.torchtitan import bypassed, moving_in
+from spareline.integrations.torchtitan import bypassed, moving_in, phases
 from spareline.integrations.torchtitan import config as settings
 from spareline.integrations.torchtitan.data import GroupLoaders, Load, StepData
 from spareline.integrations.torchtitan.experts import LoadBalancing, aux_loss_metrics
@@ -75,6 +76,8 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         count_experts_per_group: bool = False
         """Allows `BatchWiseLoadBalanceLoss`, as Qwen3 MoE and gpt-oss have it. It then goes by the
         experts' loads in one group's batch, and not in the global batch."""
+        data_phases: dict[int, phases.DataPhase] = field(default_factory=dict)
+        """Changes of the loader or of the tokens in a step, each by its first step."""
         start_structured_logger: bool = False
         """Starts that logger once this process has a rank. A script that starts it earlier reads
         `RANK` too soon, so a spare must start over when it gets another rank."""
@@ -97,7 +100,8 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             )
         self._groups = shape.groups
         if shape.groups > 1 and not recipe.normalize_losses_per_group:
-            settings.check_objectives(recipe)
+            for each in phases.with_each_loader(recipe):
+                settings.check_objectives(each)
         self._expert_counts = settings.experts_counted_per_group(recipe, shape.groups)
 
         config = deepcopy(recipe)
@@ -112,8 +116,20 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         self._microbatches = self.gradient_accumulation_steps * self.num_pp_microbatches
         microbatch_tokens = config.training.num_tokens_per_microbatch_per_dp_rank
         self._rank_tokens = self._microbatches * microbatch_tokens
-        self._group_tokens = self._rank_tokens * context.dp_shard
-        self._step_tokens = self._group_tokens * shape.groups
+        self._step_tokens = self._rank_tokens * context.dp_shard * shape.groups
+        self._sizes = phases.microbatches_of(
+            recipe, self._microbatches, self._step_tokens, self.num_pp_microbatches
+        )
+        is_one_graph = not self.engine._cuda_graph_per_microbatch_group_enabled
+        if (
+            len(self._sizes) > 1
+            and self.engine._forward_backward_cuda_graph_enabled
+            and is_one_graph
+        ):
+            raise refusal(
+                "data_phases change the number of micro-batches, but a CUDA graph has all of them",
+                "set training.cuda_graph_per_microbatch_group",
+            )
         meshes = [context.get_optional_mesh(name) for name in ("loss", "tp")]
         self._is_first_of_stage = all(each is None or each.get_local_rank() == 0 for each in meshes)
         self._progress = Counters(step=0, tokens_seen=0)
@@ -138,7 +154,6 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
                 exchange=self.config.exchange,
                 data_parallel=self.dataloader.data_parallel,
                 start_step=self._progress["step"],
-                start_batch=0,
             )
             self.run.adapter.sums_gradients()
             self._graphs = Graphs(self, self.run)
@@ -146,9 +161,10 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
                 self.run.adapter.counts_experts_per_group(experts)
             is_logging_rank = self._is_first_of_stage and engine.pp_has_last_stage
             self._reporter = Reporter(self, self.run, self._recipe, is_logging_rank=is_logging_rank)
-            stream = self.dataloader.stream(
-                self._microbatches, self.num_pp_microbatches, load_loaders
-            )
+            # A run without a ramp notes one number, as it always has.
+            sizes = self._sizes if len(self._sizes) > 1 else self._microbatches
+            later = phases.loaders_of(self._recipe)
+            stream = self.dataloader.stream(sizes, self.num_pp_microbatches, load_loaders, later)
             self.run.train(self.compute_step, stream, steps=self.config.training.steps)
             self._count_steps(self._progress["step"])
             self._export_final_weights()
@@ -165,7 +181,8 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         self._count_steps(run.current_step - 1)
         structured_logger.set_step(run.current_step)
         self._graphs.before_pass()
-        self._reporter.begin_step(self._rank_tokens, self.dataloader.take_loading_times())
+        own_tokens = len(data) * self.config.training.num_tokens_per_microbatch_per_dp_rank
+        self._reporter.begin_step(own_tokens, self.dataloader.take_loading_times())
 
         self._balancing.qk_clip.clear()
         loss, tokens, stats = self._forward_backward(data)
@@ -187,7 +204,9 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         self._balancing.update_biases(commit.stats)
         self._balancing.qk_clip.clip(commit.stats)
         self._progress["step"] = commit.step
-        self._progress["tokens_seen"] += commit.groups * self._group_tokens
+        microbatches = commit.groups * Sizes.of(self._sizes).at(commit.step - 1)
+        tokens = microbatches * self._step_tokens // (self._groups * self._microbatches)
+        self._progress["tokens_seen"] += tokens
 
     def _count_steps(self, completed: int) -> None:
         """The engine's own counts would depend on which passes this process has happened to run."""
@@ -244,7 +263,9 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         # torchtitan keeps one rank's count of the tokens.
         tokens = engine.ntokens_seen * context.cp * context.dp_shard * self._groups
         self._progress.update(step=engine.num_completed_steps, tokens_seen=tokens)
-        return None if folder is None else partial(moving_in.read_loader_states, folder)
+        if folder is None:  # The data begins anew, although the batches count on from the step.
+            return (lambda _: None) if engine.num_completed_steps else None
+        return partial(moving_in.read_loader_states, folder)
 
     def _plan_export(self) -> Export | None:
         if self.config.checkpointer is None or self.config.checkpointer.load_only:
