@@ -2,35 +2,16 @@
 
 from contextlib import closing
 from functools import partial
-from itertools import cycle, islice
 
 import pytest
 
 from spareline import BadInputError, Stream
+from stream_shards_script import Mixture
 from test_batch_sizes import stub, train_on  # noqa: F401
 from test_streams import Host
 from trainer_faults import start_from_store
 
 pytestmark = pytest.mark.usefixtures("stub")
-
-
-class Mixture:
-    """Takes from its sources in the order of `pattern`. Source 1 counts from 10,000."""
-
-    def __init__(self, pattern: list[int], shard, length: int = 10**6) -> None:
-        self.pattern, self.shard, self.length, self.taken = pattern, shard, length, [0, 0]
-
-    def __iter__(self):
-        for source in islice(cycle(self.pattern), sum(self.taken), self.length):
-            self.taken[source] += 1
-            nth = (self.taken[source] - 1) * self.shard.count + self.shard.index
-            yield self.shard.epoch * 100_000 + source * 10_000 + nth
-
-    def state_dict(self) -> dict:
-        return {"taken": list(self.taken)}
-
-    def load_state_dict(self, state: dict) -> None:
-        self.taken = list(state["taken"])
 
 
 MOSTLY_FIRST, MOSTLY_SECOND = partial(Mixture, [0, 0, 1]), partial(Mixture, [1, 1, 0])

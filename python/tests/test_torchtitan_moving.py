@@ -101,6 +101,24 @@ def test_a_run_moves_in_and_out_through_a_kill_and_a_blackout(cluster: Cluster, 
 
 
 @pytest.mark.skipif(not test_torchtitan.IS_FULL, reason="`make test-torchtitan-full` runs this")
+def test_one_group_goes_on_with_the_shards_of_all_and_gives_them_back(cluster: Cluster):
+    plain(cluster, "before", "llama none", BEFORE)
+    cluster.launch("--groups 1 --spares 1", SCRIPT, cluster.out, "shards", "llama", "none")
+    cluster.train(groups=1, steps=3)
+    cluster.stop()
+    export, log = cluster.out / "all.safetensors", [*BEFORE, *[ALL] * (len(cluster.log()) + 2)]
+    cluster.command("checkpoint", "export", export, "--optimizer", "--store", cluster.dir / "store")
+    convert = [sys.executable, SCRIPT, cluster.out, "convert", "llama", "none", str(len(log) - 2)]
+    subprocess.run(convert, check=True, timeout=PATIENCE_S)
+    for part in "after", "whole":
+        plain(cluster, part, "llama none", log)
+    final, expected = (
+        weights(cluster.out / it / f"checkpoint/step-{len(log)}") for it in ("moving", "whole")
+    )
+    assert all((final[k] - it).norm() < 1e-4 * it.norm() for k, it in expected.items())
+
+
+@pytest.mark.skipif(not test_torchtitan.IS_FULL, reason="`make test-torchtitan-full` runs this")
 def test_a_data_phase_is_what_plain_torchtitan_resumes_with_whatever_fails(cluster: Cluster):
     shape = f"--groups {GROUPS} --spares 1 --checkpoint-every 5 --set global_batch=constant"
     launch = shape, SCRIPT, cluster.out, "phases", "llama", "none"

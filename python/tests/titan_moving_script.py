@@ -2,6 +2,7 @@
 
 `before` and `whole` are plain torchtitan, which follows OUT/log.json. Spareline goes on from the
 checkpoint of `before`, `convert` makes one of Spareline's, and `after` is plain torchtitan again.
+`shards` takes the place of `spareline` with one group, which reads all ranks' data.
 `phases` changes the mixture and the batch under Spareline, as `mixed` and `remixed` do without it.
 """
 
@@ -53,6 +54,13 @@ if __name__ == "__main__":
 
         target = out / f"moving/checkpoint/step-{steps[0]}"
         write_checkpoint(config, out / "all.safetensors", target)
+    elif part == "shards":
+        from spareline.integrations.torchtitan import with_spareline
+
+        config.parallelism.data_parallel_replicate_degree = 1
+        config.training.num_tokens_per_train_step = 64 * titan_script.GROUPS
+        config = with_spareline(config, data_shards=titan_script.GROUPS)
+        titan_script.run_with_spareline(config, out, per_group=False)
     elif part == "phases":
         from spareline.integrations.torchtitan import DataPhase, with_spareline
 

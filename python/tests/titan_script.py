@@ -11,8 +11,8 @@ import os
 import sys
 import time
 from dataclasses import dataclass, replace
-from importlib.util import find_spec
 from functools import cache
+from importlib.util import find_spec
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "examples" / "titan"))

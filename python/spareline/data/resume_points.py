@@ -120,6 +120,8 @@ class Reading(NamedTuple):
     samples: Sequence[int] = ()
     #: Of a loader: its `fields`.
     fields: Sequence[Sequence[int | None] | None] = ()
+    #: Of a stream: its fixed number of shards, if it has one.
+    shards: int | None = None
 
     def microbatches_until(self, batch: int) -> Sizes | None:
         if (noted := self.microbatches) is None:

@@ -149,10 +149,19 @@ class ShardReader:
             return False
         return found == point.checksum
 
+    @property
+    def loader(self) -> Any:
+        assert self._loader is not None
+        return self._loader.batches
+
     def state(self) -> Any:
         """The loader's own `state_dict`, from which it would give the batch that comes next."""
-        assert self._loader is not None
-        return stateful_part(self._loader.batches).state_dict()
+        return stateful_part(self.loader).state_dict()
+
+    def last_position(self) -> ResumePoint:
+        """The present one, for another reader to go on from. This one has then read too far."""
+        point = self.position(with_state=True)
+        return self.extend(point, self.read())
 
     def close(self) -> None:
         loader, self._loader, self._iterator = self._loader, None, iter(())

@@ -86,6 +86,9 @@ class Stream:
         start: For a run that goes on from a checkpoint of the script's own, a function from a
             `StreamShard` to the epoch in which that shard's loader was saved, and its `state_dict`.
             A new run begins there, and keeps these states in its own checkpoints.
+        shards: A fixed number of shards, in place of one for each data-parallel rank. Each rank
+            then reads its share of them in turn, and a run `--from-store` may have any
+            data-parallel size up to that number.
     """
 
     def __init__(
@@ -96,6 +99,7 @@ class Stream:
         microbatches: int | Mapping[int, int] | None = None,
         together: int = 1,
         start: Callable[[StreamShard], tuple[int, Any]] | None = None,
+        shards: int | None = None,
     ) -> None:
         counts = [] if microbatches is None else [it for _, it in Sizes.of(microbatches).changes]
         numbers = {"epochs": epochs, "microbatches": min(counts, default=1), "together": together}
@@ -120,7 +124,12 @@ class Stream:
                 "the stream has a start, but Spareline would split it in a way of its own",
                 USE_A_FACTORY,
             )
-        self.source, self.start = source, start
+        if shards is not None and (shards < 2 or epochs or isinstance(source, DataLoader)):
+            raise refusal(
+                f"shards is {shards}, which needs a stream without end that a function builds",
+                f"ask for two or more and for steps in place of epochs, and {USE_A_FACTORY}",
+            )
+        self.source, self.start, self.shards = source, start, shards
         self.epochs = epochs
         self.uncopied: list[object] = []
         #: Is called for each batch that a loader yields.

@@ -133,6 +133,8 @@ class Feed:
     def take_slot(self, slot: Task.Prepare) -> None:
         """Refuses a script whose batches do not suit the run."""
         world.check_told_size(slot.groups, self.warmup_id.ranks)
+        if self.stream is not None:
+            self.stream.check_size(slot.groups * self.warmup_id.ranks)
         self._is_balanced = slot.is_balanced
         if slot.is_balanced and not self._has_microbatches:
             raise refusal(

@@ -91,9 +91,14 @@ def _consumed_samples(
             "the run's loader has shuffle=True, and Megatron would not go on in that order",
             "export only the weights, and begin plain Megatron on other data",
         )
+    if any(it.reading and it.reading.shards for it in data.points):
+        raise refusal(
+            "the run's stream has fixed shards, each at a place of its own",
+            "export only the weights, and begin plain Megatron on other data",
+        )
     has_ramp = any(it.reading and isinstance(it.reading.microbatches, list) for it in data.points)
     if samples_in is None:
-        if has_ramp or (size := pretrain.global_batch_size()) is None:
+        if has_ramp or data.points[0].origin(0) or (size := pretrain.global_batch_size()) is None:
             raise refusal(
                 "the run has counted batches, and their sizes are not known here",
                 "pass samples_in, such as `lambda batches: batches * global_batch_size`",

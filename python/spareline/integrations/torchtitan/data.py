@@ -42,10 +42,11 @@ class GroupLoaders(Configurable):  # type: ignore[misc]
 
     def stream(
         self,
-        microbatches: int | Mapping[int, int],
+        microbatches: int | Mapping[int, int] | None,
         together: int = 1,
         load: Load | None = None,
         phases: Mapping[int, BaseDataLoader.Config] | None = None,
+        shards: int | None = None,
     ) -> Stream:
         """A loader that runs out ends the run, as it does in plain torchtitan.
 
@@ -59,6 +60,7 @@ class GroupLoaders(Configurable):  # type: ignore[misc]
             microbatches=microbatches,
             together=together,
             start=None if load is None else self._start_from(load),
+            shards=shards,
         )
 
     def take_loading_times(self) -> list[float]:

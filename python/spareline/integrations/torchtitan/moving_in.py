@@ -108,5 +108,5 @@ def _naming_the_cause(folder: str) -> Iterator[None]:
         raise refusal(
             f"cannot load torchtitan's checkpoint {folder}: {type(cause).__name__}: {cause}",
             "it must be whole, and have the recipe's model and optimizer; its data loaders also "
-            "need as many data-parallel ranks as all groups have together",
+            "need as many data-parallel ranks as all groups have together, or as data_shards",
         ) from None

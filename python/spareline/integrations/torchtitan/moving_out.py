@@ -7,6 +7,7 @@ import multiprocessing
 import os
 import shutil
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
 from copy import deepcopy
 from pathlib import Path
 from typing import Any
@@ -43,7 +44,8 @@ def write_checkpoint(recipe: Trainer.Config, export: str | Path, folder: str | P
     updates, data = exported.progress()
     schedule, progress = (exported.entry(it, "torchtitan") for it in ("lr_scheduler", "progress"))
     exported.check_model(_shapes(whole_model(recipe.model).state_dict()))
-    shards = len(data.next_batches) * len(data.points)
+    fixed = next(it.reading.shards for it in data.points if it.reading)
+    shards = fixed or len(data.next_batches) * len(data.points)
     # torchtitan keeps one rank's count, and logs the sum over the ranks.
     tokens = progress["tokens_seen"] // (shards * recipe.parallelism.context_parallel_degree)
     with new_folder(folder) as draft:
@@ -141,13 +143,13 @@ def _loader_state(shard: int) -> Any:
         max_context_length=recipe.training.max_context_length,
         num_tokens_per_microbatch=recipe.training.num_tokens_per_microbatch_per_dp_rank,
     )
-    noted = points.reading.microbatches
-    sizes = noted if isinstance(noted, int) else dict(noted or ())
-    source = StreamSource(loaders.stream(sizes, phases=loaders_of(recipe)), points)
+    stream = loaders.stream(None, phases=loaders_of(recipe))
+    source = StreamSource(stream, points).as_read_by(points)
     if not source.has_facts(data.facts, points.reading):
         raise refusal(
             "the recipe's data loader begins with another batch than the run's did",
             "use the run's recipe, with its data",
         )
     batch = BatchId(group, data.next_batches[group], rank, groups, ranks, data.seed)
-    return source.state_before(batch)
+    with closing(source):
+        return {key: it for each in source.readers_at(batch) for key, it in each.state().items()}

@@ -15,6 +15,7 @@ from torchtitan.training_engine import TrainingEngine
 from spareline import Maximum
 
 HOOK = "register_qk_clip_hook"
+_KIMI = "torchtitan.models.kimi_k2_7.qk_clip"
 _ALONE = SimpleNamespace(size=lambda: 1)
 
 
@@ -24,11 +25,11 @@ class QkClip:
     def __init__(self, engine: TrainingEngine, hooks: set[str], stage: int) -> None:
         self._parts, self._name = engine.model_parts, f"max_logits/{stage}"
         # A model that has the hook has imported this.
-        self._kimi: Any = (
-            sys.modules["torchtitan.models.kimi_k2_7.qk_clip"] if HOOK in hooks else None
-        )
-        modules = (it for part in self._parts for it in part.modules() if HOOK in hooks)
-        self._layers = [it for it in modules if isinstance(it, self._kimi.QKClipFlexInnerAttention)]
+        self._kimi: Any = sys.modules[_KIMI] if HOOK in hooks else None
+        self._layers: list[Any] = []
+        if self._kimi is not None:
+            kind = self._kimi.QKClipFlexInnerAttention
+            self._layers += (m for it in self._parts for m in it.modules() if isinstance(m, kind))
 
     def clear(self) -> None:
         """A pass that was cut short has left its logits behind."""

@@ -78,6 +78,9 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         experts' loads in one group's batch, and not in the global batch."""
         data_phases: dict[int, phases.DataPhase] = field(default_factory=dict)
         """Changes of the loader or of the tokens in a step, each by its first step."""
+        data_shards: int | None = None
+        """A fixed number of loaders, which the data-parallel ranks of all groups share out. A run
+        from the store, or from torchtitan's checkpoint, can then have fewer ranks than that."""
         start_structured_logger: bool = False
         """Starts that logger once this process has a rank. A script that starts it earlier reads
         `RANK` too soon, so a spare must start over when it gets another rank."""
@@ -164,7 +167,9 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             # A run without a ramp notes one number, as it always has.
             sizes = self._sizes if len(self._sizes) > 1 else self._microbatches
             later = phases.loaders_of(self._recipe)
-            stream = self.dataloader.stream(sizes, self.num_pp_microbatches, load_loaders, later)
+            stream = self.dataloader.stream(
+                sizes, self.num_pp_microbatches, load_loaders, later, self.config.data_shards
+            )
             self.run.train(self.compute_step, stream, steps=self.config.training.steps)
             self._count_steps(self._progress["step"])
             self._export_final_weights()
@@ -261,7 +266,8 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         engine, context = self.engine, self.engine.parallelism_context
         folder = moving_in.load(engine, _run_id())
         # torchtitan keeps one rank's count of the tokens.
-        tokens = engine.ntokens_seen * context.cp * context.dp_shard * self._groups
+        ranks = self.config.data_shards or context.dp_shard * self._groups
+        tokens = engine.ntokens_seen * context.cp * ranks
         self._progress.update(step=engine.num_completed_steps, tokens_seen=tokens)
         if folder is None:  # The data begins anew, although the batches count on from the step.
             return (lambda _: None) if engine.num_completed_steps else None
