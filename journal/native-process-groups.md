@@ -56,9 +56,5 @@ And with two groups a slow host was never swapped, because its spare could not g
 
 ## What is open
 
-- Proxies are still the default. The comparison at 48 groups, and on a quiet machine, has not been made.
-- A restart imports PyTorch again. No next process is kept ready.
-- torchtitan and Megatron still refuse the fast kernels, and a graph around the backward pass is still refused. Nothing has run on several real GPUs.
-- The hooks do not see what a library does with a raw communicator. A rank that waits there does not count as waiting, so a hang there can be put down to the wrong rank.
-- 3 of 1,400 random simulations with native groups did not regain full strength in time. In each, a GPU hung inside a collective and stayed hung through the restart. The simulator has no model of the probe that a real group runs then, so its seeds do not draw native groups yet.
-- A new leader does not know that an absent host is only starting over, and gives its slot to a spare.
+Proxies are still the default. The comparison at 48 groups, and on a quiet machine, has not been made, and nothing has run on several real GPUs.
+[A later entry](graphs-and-fast-kernels.md) has the trainers, CUDA graphs, hangs inside libraries and the quicker restart.
