@@ -40,6 +40,7 @@ Each host puts its partner into the round's report, and a pair measures only if 
 ## What failed
 
 - **The last vote counted in full.** The group that receives another's buffers then always looked slow, by 4.4 s a step on a narrow link. Now only the phases that depend on the machine count, and a link counts only if receivers name it.
+- **Disks were compared with the median host**, which stores nothing if the sum is small. The two that write then looked slow. Now a wait for a disk counts only beyond twice the usual sync.
 - **One debt for all sizes.** A single long batch paid the price, and a simulated clock that ran 1% fast supplied the evidence. Now a delay counts at each size for at most four times that size.
 - **Five long batches on one group** got its host swapped. A run in which a batch has proved long now needs ten steps, as before.
 - **`swap_min_s` also gated leaving a group out.** A host that was three times as slow then stayed for five more steps while its spare could not get the state.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Change, Evidence};
-use spareline_protocol::{GroupId, NeedsGroup, Step, StepPhase};
+use spareline_protocol::{GroupId, NeedsGroup, Step, StepPhase, StoredSumsMode};
 use spareline_sim::{Shape, World};
 
 use crate::staging::{FOR_GOOD, at_step, holder};
@@ -89,6 +89,23 @@ fn a_slow_machine_is_swapped_in_one_change_whatever_its_phase_and_pattern() {
             assert_eq!(train(&mut world, 30), Outcome::default());
         }
     }
+}
+
+/// A small sum is stored by only two hosts of the lane, and the others wait for no disk.
+#[test]
+fn a_slow_disk_is_swapped_but_not_one_that_only_has_more_to_write() {
+    let mut shape = Shape { sum_sync_time: ms(100), own_exchange: true, ..Shape::plain(5, 1) };
+    (shape.spec.min_groups, shape.spec.stored_sums) = (2, StoredSumsMode::Sync);
+    shape.spec.checks.sample_share = 0.0;
+    let mut world = at_step(shape, 0, 12);
+    world.take_changes();
+    assert_eq!(train(&mut world, 100), Outcome::default());
+
+    let disks = world.timings().unwrap().steps().back().unwrap().longest;
+    let node = world.holder(disks[StepPhase::Disk as usize].unwrap().1).unwrap();
+    world.expect_blame(node);
+    world.slow_sum_disk(node, 6);
+    assert_eq!(train(&mut world, 30).verdicts, [(StepPhase::Disk, true)]);
 }
 
 #[test]

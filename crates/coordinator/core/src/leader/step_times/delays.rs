@@ -104,6 +104,16 @@ pub(crate) fn find(run_state: &RunState, votes: &Votes, groups: &GroupSet) -> Ve
     delays
 }
 
+/// Only some hosts of a lane may store a part of the sum, and some a larger one. So a wait for a disk is its
+/// machine's only beyond twice what the disks that write usually take.
+pub(super) fn excuse_usual_syncs(votes: &Votes, delays: &mut [Delay]) {
+    let syncs = votes.sections().map(|it| it.times.mean.get(StepPhase::Sync));
+    let usual = median(syncs.filter(|it| !it.is_zero())).map_or(Duration::MAX, |it| it * 2);
+    for it in delays.iter_mut().filter(|it| matches!(it.phase, StepPhase::Disk | StepPhase::Sync)) {
+        it.of_machine = it.of_machine.saturating_sub(usual);
+    }
+}
+
 /// Divides the time from the median arrival to the last. One of `phases` explains each arrival.
 fn share_out(run_state: &RunState, mut arrivals: Vec<Arrival>, phases: &[StepPhase]) -> Vec<Delay> {
     let usual =

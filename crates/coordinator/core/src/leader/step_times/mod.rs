@@ -71,6 +71,7 @@ impl StepTimings {
             let disk = |&(host, time)| Delay::of(host, StepPhase::Sync, time);
             let mut delays = find_delays(view.run_state, &votes, &groups);
             delays.extend(ended.disks.iter().map(disk));
+            delays::excuse_usual_syncs(&votes, &mut delays);
             Delays { groups, unevenness, took: summary.took, delays }
         });
         if let Some(Delays { delays, .. }) = delays.as_ref().filter(|it| it.unevenness.is_zero()) {
