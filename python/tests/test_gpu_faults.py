@@ -20,6 +20,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 import pytest
 
 from cluster import Cluster, lines
+from cluster.run import SCRIPT
 from held import POOLS, setting_connections_apart
 from test_faults import assert_identical, check
 from test_mesh import HERE, IS_FULL, follow_log
@@ -210,6 +211,24 @@ def test_nccls_own_all_reduce_on_gpus_is_restored_from_its_sums_or_rolled_back(c
     cluster.start(f"--groups 3 --spares 1 {OPTIONS} {options}", "--device cuda --own-gpu")
     cluster.train(groups=3)
     assert {it["rolled_back_to"] for it in cluster.events("plan")} == {0}
+    assert all(len(found) == 1 for found in digests(cluster).values())
+
+
+@pytest.mark.parametrize("queues", [1])
+def test_a_replay_on_gpus_gathers_its_sums_over_nccl(cluster: Cluster):
+    options = f"--groups 3 --min-groups 2 --checkpoint-every 0 --stored-sums sync {OPTIONS}"
+    script = HERE / "gather_script.py", SCRIPT, cluster.out, "--device", "cuda", "--own-gpu"
+    cluster.launch(options, *script)
+    cluster.train(groups=3, steps=8)
+    cluster.black_out()
+    last = max(cluster.commits())
+    (cluster.out / "3.fault").write_text("flip")
+    (cluster.out / "5.fault").write_text("kill")
+    cluster.launch(options, *script)
+    cluster.until("a new step had committed", lambda: max(cluster.commits()) > last + 1)
+    cluster.stop()
+    gathered = {step for step, is_whole in lines(cluster.out / "gathers.jsonl") if is_whole}
+    assert gathered >= {2, 4, 6} and 3 not in gathered
     assert all(len(found) == 1 for found in digests(cluster).values())
 
 
