@@ -45,6 +45,8 @@ Each host puts its partner into the round's report, and a pair measures only if 
 - **Five long batches on one group** got its host swapped. A run in which a batch has proved long now needs ten steps, as before.
 - **`swap_min_s` also gated leaving a group out.** A host that was three times as slow then stayed for five more steps while its spare could not get the state.
 - **Each slower spare became the measure for the next**, so two equally slow spares looked like slow data. The measure is now the best host that the slot has had.
+- **That measure never aged.** Once a group's data had grown from 0.1 s late to 0.3 s, every successor was slower than the best host, and 400 steps had 20 swaps. The back-off now begins after four such successors. One alone would keep a truly better host waiting for minutes.
+- **A cleared host that was brought home had no back-off.** It took turns with a spare from another domain, 10 times in 400 steps.
 
 ## What it gains
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Change, Evidence};
 use spareline_protocol::{GroupId, NeedsGroup, Step, StepPhase, StoredSumsMode};
-use spareline_sim::{Shape, World};
+use spareline_sim::{Disk, Fault, Shape, World};
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 
@@ -144,10 +144,7 @@ fn a_slow_connect_shortens_the_wait_so_that_a_hang_costs_under_30_s() {
     (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 0.0);
     let mut world = at_step(shape, 0, 8);
     let step = world.committed();
-    world.inflict(
-        spareline_sim::Fault::Hang { node: holder(&world, "g1r0"), is_deaf: true },
-        FOR_GOOD,
-    );
+    world.inflict(Fault::Hang { node: holder(&world, "g1r0"), is_deaf: true }, FOR_GOOD);
     assert_eq!(world.run_until(ms(50_000), |it| it.committed() > step), Ok(true));
 }
 
@@ -190,6 +187,34 @@ fn a_verdict_is_taken_back_if_the_delay_follows_the_data() {
     let later = train(&mut world, 350);
     assert_eq!((later.verdicts.len(), later.cleared, later.departures), (2, 2, 0));
     assert!(world.run_state().unwrap().assignments().hosts().all(|it| it.1.failure_count == 0));
+}
+
+/// Every successor is then slower than the first host was.
+#[test]
+fn the_tries_also_thin_out_if_the_data_has_grown_since_the_first() {
+    let mut world = cluster(4, 1, 100);
+    let extra = |ahead| ms(if ahead < 15 { 100 } else { 300 });
+    (1..500).for_each(|ahead| world.lengthen(GroupId(1), ahead, extra(ahead)));
+    world.host_nodes().for_each(|it| world.expect_blame(it));
+    let [first, later] = [200, 200].map(|steps| train(&mut world, steps).verdicts.len());
+    assert!(first > 1 && later <= 1, "{first} swaps, and then {later}");
+}
+
+#[test]
+fn a_swap_out_of_the_domain_and_the_way_home_do_not_take_turns_for_ever() {
+    for needs_group in [None, Some(NeedsGroup::ToBuild)] {
+        let mut shape = Shape { needs_group, own_exchange: true, ..Shape::plain(4, 2) };
+        (shape.spec.min_groups, shape.spares_per_domain) = (2, 1);
+        let mut world = at_step(shape, 0, 12);
+        // This uses up the domain's spare.
+        let node = holder(&world, "g0r0");
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+        train(&mut world, 20);
+        (1..600).for_each(|ahead| world.lengthen(GroupId(0), ahead, ms(250)));
+        world.host_nodes().for_each(|it| world.expect_blame(it));
+        let outcome = train(&mut world, 400);
+        assert!(outcome.cleared > 0 && outcome.verdicts.len() <= 5, "{outcome:?}");
+    }
 }
 
 #[test]

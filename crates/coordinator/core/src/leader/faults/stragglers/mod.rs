@@ -26,6 +26,8 @@ use crate::{
 
 /// Each swap that has not helped makes the next wait for this many times the delay.
 const BACK_OFF_FACTOR: u32 = 4;
+/// If so many successors in a row were slower still, the group's work has more likely grown.
+const QUICK_RETRIES_MAX: u32 = 4;
 /// A successor is watched for that many times the steps of the verdict, and this many more.
 const WATCH_STEPS_MIN: u64 = 20;
 /// A back-off ends once its delay has been away for this many steps.
@@ -76,6 +78,8 @@ struct Precedent {
     steps_left: u64,
     /// Whether a successor has had the same delay.
     is_refuted: bool,
+    /// How many slower successors have made way.
+    retries: u32,
 }
 
 #[derive(Debug, Default)]
@@ -155,8 +159,9 @@ impl Stragglers {
         let assignments = view.run_state.assignments();
         for (&group, earlier) in self.precedents.iter_mut().filter(|it| groups.contains(*it.0)) {
             earlier.steps_left -= 1;
-            let successor =
-                assignments.holder(earlier.slot).filter(|&it| it != earlier.verdict.host);
+            // A host that was cleared may come back to its slot, and its next verdict must wait too.
+            let is_successor = |&it: &HostId| it != earlier.verdict.host || earlier.is_refuted;
+            let successor = assignments.holder(earlier.slot).filter(is_successor);
             let crew = successor.map(|it| (group, assignments.host(it).machine));
             let verdict = crew.and_then(|it| self.verdicts.get_mut(&it));
             let Some(verdict) = verdict.filter(|it| it.phase == earlier.verdict.phase) else {
@@ -167,7 +172,8 @@ impl Stragglers {
             if change.is_ge() && !std::mem::replace(&mut earlier.is_refuted, true) {
                 self.cleared.push(earlier.verdict.host);
             }
-            if change.is_eq() {
+            let is_back = successor == Some(earlier.verdict.host);
+            if change.is_eq() || is_back || change.is_gt() && earlier.retries >= QUICK_RETRIES_MAX {
                 verdict.is_put_off = verdict.cost < earlier.verdict.cost * BACK_OFF_FACTOR;
                 earlier.steps_left = earlier.steps_left.max(BACK_OFF_MEMORY_STEPS);
             }
@@ -245,12 +251,16 @@ impl Stragglers {
                 let verdict = self.verdicts().find(|it| it.host == fault.host).copied();
                 if let Some(verdict) = verdict.filter(|_| fault.cause == Cause::Slow) {
                     let steps_left = verdict.steps * u64::from(BACK_OFF_FACTOR) + WATCH_STEPS_MIN;
-                    let precedent = Precedent { verdict, slot, steps_left, is_refuted: false };
+                    let precedent =
+                        Precedent { verdict, slot, steps_left, is_refuted: false, retries: 0 };
                     // The next spare must beat the best host that the slot has had, not the latest.
                     let best = self.precedents.remove(&slot.group).filter(|it| {
                         it.is_refuted && it.slot == slot && verdict.compare(&it.verdict).is_gt()
                     });
-                    let kept = best.map(|it| Precedent { steps_left, ..it });
+                    let kept = best.map(|it| {
+                        let verdict = Verdict { cost: verdict.cost, ..it.verdict };
+                        Precedent { verdict, steps_left, retries: it.retries + 1, ..it }
+                    });
                     self.precedents.insert(slot.group, kept.unwrap_or(precedent));
                     self.forget(run_state, fault.host);
                 }
