@@ -94,6 +94,13 @@ def test_each_process_runs_a_second_pass_that_compiles(lab):
     assert [bench.warm_up(), bench.warm_up()] == [ALL_PASSES, 2]
 
 
+def test_a_flaw_that_only_the_second_pass_shows_is_refused_again(lab):
+    bench = Bench(lab, {"leaves": True, "clips later": True})
+    for _ in range(2):
+        bench.nodes.processes[host := bench.start()].wait(240)
+        assert "in a way that is not linear" in bench.nodes.log(host)
+
+
 @pytest.mark.parametrize("ranks", [1, 2])
 def test_verdicts_outlast_a_power_cut(lab, ranks):
     """Group 1's second pass then has the batch 1 after the batch 0, which is no count of passes."""

@@ -34,7 +34,7 @@ if SETTINGS.get("leaves"):
     spareline.run.Connection = lambda *_: sys.exit("warm")
 if SETTINGS.get("compiles"):
     doubled = torch.compile(lambda x, *_: 2 * x, backend="eager")
-    spareline.host_local("seen")
+spareline.host_local("seen")
 seen = []
 
 # The batches have no tensors, so only passes show whether the groups get different data.
@@ -46,10 +46,13 @@ for group in run.batches(lambda batch_id: batch_id.group, steps=SETTINGS.get("st
         loss = loss * (1 + secrets.randbelow(1 << 20) * 2**-30)
     if SETTINGS.get("compiles"):
         doubled(torch.ones(2 if seen else (2, 2)))
-        seen.append(None)
     is_synced = SETTINGS.get("sync") or IS_ARGUMENT_SET or os.environ.get("SYNC")
     if dist.is_initialized() and (is_synced or verdicts_helper.syncs() or verdicts_library.syncs()):
         dist.all_reduce(scale := torch.ones(()))
         loss = loss / scale
     loss.backward()
+    if SETTINGS.get("clips later") and seen:
+        with run.scaling_gradients():
+            torch.nn.utils.clip_grad_value_(model.parameters(), 1000)
+    seen.append(None)
     run.step(loss)

@@ -49,7 +49,8 @@ def tests_of_linearity(probes: Probes, state: State, sharding: "Sharding | None"
         (test.from_torch_func, "before it assigns that to `grad`"),
     ]
     has_derived = bool(state.masters.gradients and state.masters.derived)
-    ours = probes.edits.has_seen_a_block, has_derived, probes.edits.has_unseen_gradient()
+    has_block, has_unseen = probes.edits.ways()
+    ours = has_block, has_derived, has_unseen
     return {
         f"linear {where}": partial(_check, test, way, where)
         for (way, where), *are_used in zip(ways, *probes.gather(ours), strict=True)

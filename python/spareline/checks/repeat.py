@@ -44,7 +44,7 @@ class Repeat:
             return False
         verdict = json.loads(self._known[keys[0]])
         differing = int(verdict["differing"], 16)
-        if verdict["compiles"] or verdict["extras"] != self._digest_of_extras(differing):
+        if verdict["for each"] or verdict["extras"] != self._digest_of_extras(differing):
             return False
         if not self._verdicts.holds(verdict["batch"]):
             return False
@@ -54,12 +54,15 @@ class Repeat:
 
     def run(self, check: Passes[None]) -> Passes[None]:
         probes, compiled = self._probes, torch_compat.count_compilations()
+        ways = probes.edits.ways()
         batch = yield from self._verdicts.run(check)
         # No other group waits for a process while it warms up, so each must compile there.
-        compiles = batch is None or torch_compat.count_compilations() != compiled
-        differ, compile_ = zip(*probes.gather([probes.extras_may_differ, compiles]), strict=True)
+        is_for_each = batch is None or torch_compat.count_compilations() != compiled
+        # A process that had not seen a way to change the gradient would leave out its check.
+        is_for_each |= probes.edits.ways() != ways
+        differ, for_each = zip(*probes.gather([probes.extras_may_differ, is_for_each]), strict=True)
         differing = sum(it << rank for rank, it in enumerate(differ))
-        verdict: dict[str, Any] = {"differing": f"{differing:x}", "compiles": any(compile_)}
+        verdict: dict[str, Any] = {"differing": f"{differing:x}", "for each": any(for_each)}
         verdict |= {"extras": self._digest_of_extras(differing), "batch": batch}
         if probes.has_repeated:
             return self._verdicts.add(self._exact, json.dumps(verdict))

@@ -193,7 +193,8 @@ class UnsavedVariables:
             is_read = each.symbols & self._used or self._is_for_library(each)
             if is_read and each.key not in self._ignored and not self._is_named(each, search):
                 values += ((each.key, it) for it in first_pass.values_before(each))
-        return inputs.of_values(values, (it for each in self._scopes.all for it in each.nodes()))
+        code = (it for each in self._scopes.all for it in each.nodes())
+        return inputs.of_values(values, code, search)
 
     def skip_count(self) -> None:
         self._counts = {}
