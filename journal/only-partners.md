@@ -13,6 +13,22 @@ A run without zones had no stages at all, and its connect grew with the square o
 - Over Gloo each slice takes its next step as soon as its messages have come. Before, it moved one stage each time that a later slice began, so four buckets left most stages for after the pass.
 - Only its partners send the state to a returning worker.
 
+## Figures
+
+48 groups on one idle machine with 32 cores, with links of 1 Gbit/s, 8 MiB and 1 s of compute, over Gloo: `benchmarks/capped_links/zones.py --pods 1 --each 48 --gbit 1 --gradient-mib 8`. The weights were checked.
+
+| | A step in ms, by run |
+|---|---|
+| One stage, as before | 1,153, 1,157, 1,168 |
+| Four teams | 1,143, 1,142, 1,150 |
+| The plain loop with two all-to-alls | 1,103, 1,110, 1,107 |
+
+These links have almost no delay, so they do not show what two more hops cost on a real network.
+In one run of 18 groups on a busy machine, all survivors had connected 0.29 s after a kill.
+
+Two distant sites have no valid figure yet. On the idle machine the benchmark's delay line failed: the plain loop took 2.3 to 2.5 s, and neither commit of Spareline finished.
+We suspect that its socket's buffer was too small there, and it now checks that. On a crowded machine all three finish, but their times are noise.
+
 ## The choices
 
 | Question | Chosen | Rejected, and why |

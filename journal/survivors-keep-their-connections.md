@@ -19,6 +19,18 @@ The kept lane exchanges by [sends and receives](only-partners.md), and posts non
 
 Tests freeze a worker before its send and just after launching it, on real processes over Gloo and on the fake GPU. They wake it, let it rejoin, and compare the weights.
 
+## Figures
+
+Three groups with steps of 2.1 s on the fake GPU, which was given 1.4 s to start a communicator and 2 s to connect. Three runs each, side by side on a busy machine.
+
+| In seconds | Before | Now |
+|---|---|---|
+| A kill in the middle of the pass: that step | 4.69, 4.75, 4.70 | 2.09, 2.07, 2.10 |
+| All groups stand, for that kill and the return | 4.58, 4.67, 4.72 | 2.13, 2.24, 2.28 |
+| The same for a kill just as the buckets leave | 5.77, 5.71, 5.27 | 5.78, 6.20, 5.69 |
+
+After the kill in the middle, the returning group missed four steps where it had missed three. It needs the same time, which the others now spend on training.
+
 ## What is left
 
 - **A fault during the backward pass of the last micro-batch still starts a new communicator.** With one micro-batch that is most faults.

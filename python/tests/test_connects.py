@@ -20,7 +20,7 @@ from cluster import PATIENCE_S, Cluster
 from spareline import timeouts
 from spareline._native import Peer
 from spareline.gradients import ports
-from spareline.gradients.lane import Lane
+from spareline.gradients.lane import Lane, Lanes
 from spareline.gradients.rounds import Round, Rounds
 from spareline.parallel.backends import Backends, Gloo
 from spareline.tcp_store import StoreServer
@@ -52,6 +52,11 @@ def test_an_abort_ends_a_connect_that_waits_for_a_peers_address(server: StoreSer
     until(lambda: not any("abandoned" in each.name for each in threading.enumerate()))
     with pytest.raises(RuntimeError, match="its generation has ended"):
         lane.check()
+
+
+def test_later_lanes_never_find_the_store_clients_of_earlier_ones():
+    """Such a client is dead if its store has closed, even if a new one has got the port."""
+    assert len({Lanes(Backends({}), CPU)._store_user for _ in range(50)}) == 50
 
 
 def test_gloos_deadline_for_its_start_is_none_for_its_collectives(server: StoreServer, monkeypatch):

@@ -289,7 +289,8 @@ class Lanes:
         self._backends, self._device = backends, device
         self._open: dict[_Key, Lane] = {}
         #: Names the clients that one generation after another uses, since a new one can be slow.
-        self._store_user = "lane", id(self)
+        #: An `id` could come again, and would then find a client of a store that has closed.
+        self._store_user = object()
         #: The hosts of the latest roster.
         self._known: Sequence[Peer] = []
         #: The lane that the latest roster uses or keeps.
