@@ -48,4 +48,4 @@ a step pays it once. On a network file system it is as slow as a sync is there.
 A log that is reported is renamed to `log.redb.damaged`, with a number if that name is taken. The
 coordinator then starts with an empty disk, which the gate counts as known to be bad.
 
-Putting the empty commit off [was tried, and taken back](a-short-commit.md).
+Putting the empty commit off [was tried, and taken back](a-short-commit.md). Both commits now follow the answer, [behind a redo file](one-sync-for-a-commit.md).

@@ -5,6 +5,7 @@
 //! database. The next start repeats the writes that the database lacks.
 //!
 //! The file is a ring of pages. It is overwritten only where the database has caught up.
+//! `journal/one-sync-for-a-commit.md` has the other options.
 
 use std::{
     collections::BTreeMap,
