@@ -1,9 +1,53 @@
 # Journal
 
-One file for each decision that shaped Spareline: the problem, the options with their numbers, the
-choice, and the guesses that turned out wrong. Figures here are as of the decision;
-[BENCHMARKS.md](../docs/BENCHMARKS.md) has the current ones. Older entries use words that the code has
-since replaced; [this entry](names-and-layout.md) has the table.
+Each file here records one decision that shaped Spareline: the problem, the options with their numbers, the choice, and the guesses that turned out wrong.
+Read [How it works](../docs/HOW-IT-WORKS.md) first, and then the twenty decisions below. [The full index](#all-entries) is for looking things up.
+
+An entry describes the code and the figures as they were when it was written. [BENCHMARKS.md](../docs/BENCHMARKS.md) has the current figures. Older entries use words that the code has since replaced, and [one entry](names-and-layout.md) translates them.
+
+## The twenty decisions that matter most
+
+### Committing a step
+
+1. [The script only computes gradients.](the-loop-pulls.md) Spareline hands out the batches and calls the optimizer, so that a worker can also wait as a spare, or apply a step that it did not compute.
+2. [Gradients are added in a fixed order.](direct-or-chain.md) That gives the same bits on any network, but rules out the usual ring all-reduce.
+3. [The coordinators use a Raft library that does no I/O](raft-library.md), so that a simulator can run the real code.
+4. [A restarted coordinator does not trust its own disk.](counting-disks.md) It votes only once enough others have answered, which is why a cluster should run five.
+5. [A missing group makes the global batch smaller, unless you ask for a constant one.](a-constant-global-batch.md) The other groups then compute its share.
+
+### Handling a fault
+
+6. [One detector decides which worker has failed](one-failure-detector.md), from what each worker says it is doing.
+7. [A slow machine is replaced once waiting has cost as much as replacing it.](the-rule-of-cost.md) Fixed thresholds erred on both sides.
+8. [A suspect batch is computed again on another machine.](try-it-elsewhere.md) That tells bad data from a bad GPU.
+9. [One rank of a sharded group can be replaced alone](replacing-a-rank.md), because the script's process groups are proxies that can reconnect.
+10. [A script can use PyTorch's own process groups instead.](native-process-groups.md) That allows DeepEP and collectives in CUDA graphs, but a fault then restarts the whole group.
+11. [A returning group gets the state in one transfer over NCCL](rejoining-in-one-round.md), after it has warmed up.
+
+### Restarting the whole run
+
+12. [Workers store each step's reduced gradient](stored-sums.md), so that a restore needs neither a forward pass nor deterministic kernels.
+13. [A step that cannot be replayed exactly is rolled back](rolling-back.md), and its batches are trained again. Before, the run halted.
+14. [Only retention deletes a checkpoint.](only-retention-deletes.md) Other rules that looked safe had deleted pinned ones.
+
+### Running other people's scripts
+
+15. [A script gets plain PyTorch's result, or it is refused.](plain-pytorch-or-refused.md) Checksums cannot catch a mistake that every worker makes alike.
+16. [No process calls `on_step` again for a lost main group.](deputies.md) Two other groups wait inside their own call, because undoing a first call took guesses.
+
+### Growing large
+
+17. [Workers vote in sections](a-section-votes-once.md), so that the leading coordinator handles far fewer messages than there are workers.
+18. [Each pod or site adds up its own gradients first](adding-up-zone-by-zone.md), so that only a partial sum crosses its uplink.
+
+### Knowing that it works
+
+19. [A deterministic simulator runs the real coordinators and workers](simulation.md), and a seed replays any failure.
+20. [The checker of a run shares no code with Spareline](independent-checker.md), so it cannot repeat Spareline's mistakes.
+
+To see where a step's time goes, read [the second table](the-second-table.md). To see what a large run would gain, read [an honest projection](an-honest-projection.md).
+
+## All entries
 
 | | |
 |---|---|
@@ -14,9 +58,17 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Checksums by the bucket](checksums-by-the-bucket.md) | The check for edited gradients leaves the micro-batches. |
 | [Whichever disk is faster](whichever-disk-is-faster.md) | A commit takes the first copy of the gradient log. |
 | [One copy before the commit](one-copy-before-the-commit.md) | Each of two disks writes another half first. |
+| [A ring of files](a-ring-of-files.md) | The gradient log writes over the files of old steps, and why stale data never passes for new. |
+| [One sync for a commit](one-sync-for-a-commit.md) | A coordinator syncs a redo file once before it answers, and workers avoid full garbage collections. |
 | [Adding up zone by zone](adding-up-zone-by-zone.md) | An exchange in stages, for pods and sites. |
+| [A worker talks only with its partners](only-partners.md) | A large run adds up in teams, so a worker connects to a few dozen others at most. |
+| [A group in one zone](a-group-in-one-zone.md) | Each group is formed inside one pod, and borrowed ranks go back. |
+| [Survivors keep their connections](survivors-keep-their-connections.md) | A fault needs no new communicator if no gradient was on its way. |
 | [A connect is progress](a-connect-is-progress.md) | Why one kill stopped 192 groups. |
 | [Native process groups](native-process-groups.md) | PyTorch's own collectives, at the price of restarting a broken group. |
+| [CUDA graphs and fast kernels](graphs-and-fast-kernels.md) | Graphs of a whole pass, hangs inside libraries, and a next process that has already imported PyTorch. |
+| [One warm-up pass](one-warm-up-pass.md) | Each check of a script runs once for the run, and not in every process. |
+| [A faster replay](a-faster-replay.md) | Stored gradients are fetched ahead, and gathered over NCCL. |
 | [Pacing a return](pacing-a-return.md) | The run slows down for a group that could never catch up. |
 | [Restarting a sick process](restarting-a-sick-process.md) | A new process comes before any blame. |
 | **The step** | |
@@ -26,6 +78,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [A hung data loader](a-hung-data-loader.md) | The other groups go on, and the host keeps its batch. |
 | [How long to wait for a host](how-long-to-wait.md) | Quick eviction against false eviction. |
 | [Slow machines are remembered](slow-machines.md) | An eviction for slowness must gain something, and leave room for a real fault. |
+| [The rule of cost](the-rule-of-cost.md) | A late group or a slow machine is kept until waiting has cost as much as replacing it. |
 | [Ranks that share a machine are placed as one host](machine-blocks.md) | One more level of placement, without a second set of rules. |
 | [Hosts outside the roster pull committed sums](followers-pull-sums.md) | Why one fault moves one slice. |
 | [Sharing a link](sharing-a-link.md) | Gradients, followers and resyncs on one wire. |
@@ -37,10 +90,13 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Borrow spares by default](spare-policy.md) | What decides six weeks. |
 | [What the planner lacked](what-the-planner-lacked.md) | Why it was up to 8 points off a drill. |
 | [The planner answers the user's question](the-share-of-plain.md) | From 99.93% to the share of plain PyTorch, with a range. |
+| [An honest projection](an-honest-projection.md) | The planner now counts pods and slow machines, and compares with the best rival. |
+| [The goodput since the first step](goodput-since-the-first-step.md) | Lost time is counted across restarts, and a stopped run's folder can be read. |
 | [Noise is declared](declared-noise.md) | Why the run learns no noise, which comparison healthy kernels pass, and what none can decide. |
 | [Long batches](long-batches.md) | A trial on another batch tells a slow machine from a long batch. |
 | [An outage of the data](an-outage-of-the-data.md) | Where an error strikes, and not its class, tells a source from a sample. |
 | [What follows a step is owed](what-follows-a-step-is-owed.md) | No step commits until a group has evaluated and saved the one before, and why not exactly once. |
+| [Deputies wait in `on_step`](deputies.md) | Two groups wait inside the hook, so that no process has to call it again. |
 | [A leader made of parts](a-leader-made-of-parts.md) | From 44 fields to 12, and a summary for each group, with equal traces as the proof. |
 | **A cheaper step** | |
 | [A step's overhead, derived from its sizes](a-step-derived-from-its-sizes.md) | What the planner's constants and the old benchmarks hid. |
@@ -85,6 +141,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [One deadline for a stop](one-deadline-for-a-stop.md) | A pre-emption takes its waits from the time of the kill. |
 | [A checkpoint from before the last check](a-checkpoint-from-before-the-last-check.md) | What is left to go back to when a sample catches a faulty GPU. |
 | [Beginning at a loaded step](beginning-at-a-loaded-step.md) | Moving a run in from Megatron or a plain script. |
+| [Moving a run in and out](moving-a-run.md) | A run in progress comes from torchtitan or Megatron, and can go back. |
 | [The checkpoint storm](checkpoint-storm.md) | Everyone flushing at once, against pacing the store. |
 | [What a save costs](what-a-save-costs.md) | A noisy benchmark, fresh memory, and why direct writes lost. |
 | [Choosing a restore only when it is sure](choosing-a-restore.md) | Which checkpoint, and how long to wait for it. |
@@ -117,8 +174,10 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [A script that believes in DDP's world](the-scripts-world.md) | The true size before the loop, and two mistakes that show in extra warm-up passes. |
 | [Stopping early](stopping-early.md) | A finish in place of a commit, and why `break` is refused. |
 | [Seeking in a stream](streams.md) | Loader states as a checked cache that travels in the gradient. |
+| [Changing a stream's data, batch and size](changing-a-streams-data-and-size.md) | Phases in the script give a stream a new mixture or batch size. |
 | [A broken crew finishes its pass on zeros](fsdp-on-zeros.md) | The first design for FSDP2, which gave wrong answers. |
 | [torchtitan's trainer](torchtitan.md) | Groups in place of `dp_replicate`, and what comparing with plain torchtitan found. |
+| [Statistics of the global batch](statistics-of-the-global-batch.md) | Expert loads for Qwen3 MoE and gpt-oss, a maximum for QK-clip, and Megatron's Muon. |
 | [Replacing one rank](replacing-a-rank.md) | Real collectives in any layout, and set-up for a rank that comes late. |
 | [Catching up when the optimizer communicates](updates-that-communicate.md) | How a group with a sharded Muon rejoins. |
 | [Taking Spareline's work off a GPU's critical path](off-the-critical-path.md) | Copies as checked guesses, and one kernel; off until a GPU has run them. |
