@@ -190,9 +190,7 @@ fn the_store_knows_of_a_rewind_without_hosts_and_vetoes_a_log_that_lacks_it() {
     hosts.iter().for_each(|name| _ = cluster.exit_code(name));
     let copy_logs = |cluster: &mut Cluster, from: &str, to: &str| {
         cluster.kill(&COORDINATORS);
-        for dir in COORDINATORS.map(|name| cluster.path(name)) {
-            fs::copy(dir.join(from), dir.join(to)).unwrap();
-        }
+        cluster.copy_logs(&COORDINATORS, from, to);
         cluster.start(&COORDINATORS);
     };
     copy_logs(&mut cluster, "log.redb", "old");

@@ -77,6 +77,15 @@ impl Cluster {
         self.dir.path().join(name)
     }
 
+    /// With the redo file, which alone may have the last entries of a coordinator that was killed.
+    pub fn copy_logs(&self, names: &[&str], from: &str, to: &str) {
+        for name in names {
+            let [from, to] = [from, to].map(|it| self.path(name).join(it));
+            fs::copy(&from, &to).unwrap();
+            fs::copy(from.with_extension("redo"), to.with_extension("redo")).unwrap();
+        }
+    }
+
     /// Has every later command load a library with this C code.
     pub fn preload(&mut self, code: &str) {
         let (source, shim) = (self.path("shim.c"), self.path("shim.so"));

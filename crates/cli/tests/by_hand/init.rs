@@ -184,18 +184,13 @@ fn with_old_logs_of_a_stopped_run() -> (Cluster, String) {
         HOSTS.into_iter().for_each(|name| assert_eq!(cluster.exit_code(name), Some(0)));
         cluster.kill(&COORDINATORS);
     };
-    let copy_logs = |cluster: &Cluster, from, to| {
-        for name in COORDINATORS {
-            fs::copy(cluster.path(name).join(from), cluster.path(name).join(to)).unwrap();
-        }
-    };
     stop(&mut cluster);
-    copy_logs(&cluster, "log.redb", "backup");
+    cluster.copy_logs(&COORDINATORS, "log.redb", "backup");
     cluster.start(&COORDINATORS);
     cluster.start(&HOSTS);
     cluster.until_whole();
     stop(&mut cluster);
-    copy_logs(&cluster, "backup", "log.redb");
+    cluster.copy_logs(&COORDINATORS, "backup", "log.redb");
     HOSTS.into_iter().for_each(|name| fs::remove_dir_all(cluster.path(name)).unwrap());
     let stored = cluster.run("checkpoint list --store store");
     (cluster, stored)
@@ -402,9 +397,7 @@ fn after_accept_loss_no_checkpoint_is_listed_that_the_lost_commits_removed() {
     let stored = |cluster: &Cluster| steps(cluster.run("checkpoint list --store store"));
     let copy_logs = |cluster: &mut Cluster, from, to| {
         cluster.kill(&COORDINATORS);
-        for name in COORDINATORS {
-            fs::copy(cluster.path(name).join(from), cluster.path(name).join(to)).unwrap();
-        }
+        cluster.copy_logs(&COORDINATORS, from, to);
     };
     let mut cluster = with_a_stored_checkpoint();
     cluster.run("hold --wait");

@@ -90,7 +90,7 @@ fn backups_from_a_clean_stop_are_not_believed_once_a_host_knows_better() {
         cluster.run("stop --wait");
         hosts.iter().for_each(|name| _ = cluster.exit_code(name));
         cluster.kill(&COORDINATORS);
-        copy_logs(cluster, &COORDINATORS, "log.redb", to);
+        cluster.copy_logs(&COORDINATORS, "log.redb", to);
     };
     stop_and_copy_logs(&mut cluster, "old");
     cluster.start(&COORDINATORS);
@@ -98,7 +98,7 @@ fn backups_from_a_clean_stop_are_not_believed_once_a_host_knows_better() {
     let step = cluster.until_whole().step;
     stop_and_copy_logs(&mut cluster, "new");
 
-    copy_logs(&cluster, &COORDINATORS, "old", "log.redb");
+    cluster.copy_logs(&COORDINATORS, "old", "log.redb");
     cluster.start(&COORDINATORS);
     cluster.until("nobody knows better yet", |status| status.state == State::Stopped);
     cluster.start(&hosts);
@@ -106,7 +106,7 @@ fn backups_from_a_clean_stop_are_not_believed_once_a_host_knows_better() {
     assert_eq!(paused.state, State::Paused);
 
     cluster.kill(&COORDINATORS);
-    copy_logs(&cluster, &COORDINATORS, "new", "log.redb");
+    cluster.copy_logs(&COORDINATORS, "new", "log.redb");
     cluster.start(&COORDINATORS);
     assert!(cluster.until_whole().step > step);
     cluster.audit();
@@ -156,12 +156,12 @@ fn two_of_three_coordinators_wait_until_the_third_is_replaced() {
 fn with_old_disks() -> (Cluster, u64) {
     let mut cluster = Cluster::training();
     cluster.run("hold --wait");
-    copy_logs(&cluster, &["c0", "c1"], "log.redb", "backup");
+    cluster.copy_logs(&["c0", "c1"], "log.redb", "backup");
     cluster.run("resume");
     cluster.until_whole();
     let step = cluster.until_whole().step.0;
     cluster.kill(&COORDINATORS);
-    copy_logs(&cluster, &["c0", "c1"], "backup", "log.redb");
+    cluster.copy_logs(&["c0", "c1"], "backup", "log.redb");
 
     cluster.start(&["c0", "c1"]);
     let gated =
@@ -171,14 +171,6 @@ fn with_old_disks() -> (Cluster, u64) {
     assert_eq!(cluster.get("c0", "/readyz").unwrap().0, 503);
     assert_eq!(cluster.get("c0", "/healthz").unwrap().0, 200);
     (cluster, step)
-}
-
-fn copy_logs(cluster: &Cluster, names: &[&str], from: &str, to: &str) {
-    for name in names {
-        let [from, to] = [from, to].map(|it| cluster.path(name).join(it));
-        fs::copy(&from, &to).unwrap();
-        fs::copy(from.with_extension("redo"), to.with_extension("redo")).unwrap();
-    }
 }
 
 #[test]
