@@ -209,8 +209,13 @@ impl RunState {
         // The next job may bring a sum that this one has given up, and need not restore again.
         self.stored_sums.try_again(self.position.next());
         self.endings.has_finished = self.has_finished();
-        if !self.is_job_ending() || !matches!(self.ending, Some(Ending::Stopped(_))) {
+        let is_stopped = matches!(self.ending, Some(Ending::Stopped(_)));
+        if !(is_stopped && self.is_job_ending()) {
             self.endings.ended_by = Some(self.log_id);
+        }
+        // People edit settings before they resume a run, and a verdict's inputs may lack some.
+        if !(is_stopped && self.is_preempted()) {
+            self.verdicts = Default::default();
         }
         (self.endings.stop_after, self.endings.is_suspended) = (None, false);
         self.endings.deadline = None;
