@@ -25,6 +25,13 @@ With three groups on four cores of a crowded machine, and a development build, t
 - **The wait must not look like an evaluation.** The leader extends a step's time for as long as an evaluation gets on, so waiting deputies would have hidden a hung main group. They report an update that has just begun, and count as groups that have finished.
 - **A run of one participant has no deputy among them.** An absent group that has kept up may be the next to train, so it is a deputy too.
 
+## Work that follows the question
+
+A hook may log first, and then do long work on all groups. With 6 s of that in every tenth step, the main group was evicted as late, since the waiting deputies counted as finished. So were the deputies, which began 6 s after the others.
+Three groups left 14 batches unread in two such steps, where the version before had evicted nobody.
+
+While only deputies are waiting, an update now gets `late_max_s`, and a deputy afterwards gets three times its wait. In a run of up to three groups, a main group that hangs in its update therefore costs 20 s, as it does in declared code.
+
 ## What cannot be made up for
 
 A process that has loaded a step never called its hook. A checkpoint is normally complete only after the hook, so a restore replays the step and calls it for the first time.

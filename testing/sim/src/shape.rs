@@ -122,6 +122,8 @@ pub struct Shape {
     pub restart_time: Duration,
     pub determinism: Determinism,
     pub script: Option<Script>,
+    /// In a step with long work, every group's hook goes on for this long after its question.
+    pub rest_of_hook: Duration,
 }
 
 impl Shape {
@@ -171,6 +173,7 @@ impl Shape {
             restart_time: secs(5),
             determinism: Determinism::Always,
             script: None,
+            rest_of_hook: Duration::ZERO,
         }
     }
 
@@ -234,6 +237,7 @@ impl Shape {
                 _ => Determinism::Always,
             },
             script: None,
+            rest_of_hook: Duration::ZERO,
             spec,
         };
         if shape.has_collectives && ranks > 1 {

@@ -11,15 +11,16 @@ use crate::staging::{FOR_GOOD, at_step, holder};
 const WORK: Duration = Duration::from_secs(3);
 const STEP: Step = Step(10);
 
-/// A run whose main group has just begun to export in the hook of step 10.
+fn in_hook(follow_up_time: Duration) -> Script {
+    Script { every: 10, follow_up_time, is_declared: true, has_barrier: false, is_in_hook: true }
+}
+
 fn exporting(shape: Shape, follow_up_time: Duration) -> World {
-    let script = Script {
-        every: 10,
-        follow_up_time,
-        is_declared: true,
-        has_barrier: false,
-        is_in_hook: true,
-    };
+    at_work(shape, in_hook(follow_up_time))
+}
+
+/// A run whose main group has just begun its work in the hook of step 10.
+fn at_work(shape: Shape, script: Script) -> World {
     let has_collectives = shape.spec.hosts_per_group > 1;
     let shape = Shape { script: Some(script), has_collectives, own_exchange: true, ..shape };
     let mut world = at_step(shape, 0, STEP.0);
@@ -83,6 +84,16 @@ fn deputies_are_not_late_however_long_they_wait() {
 }
 
 #[test]
+fn work_that_all_groups_do_after_the_question_makes_none_late() {
+    for shape in [2, 3, 4, 5, 8].into_iter().flat_map(shapes) {
+        let script = Script { is_declared: false, ..in_hook(Duration::ZERO) };
+        let mut world = at_work(Shape { rest_of_hook: Duration::from_secs(15), ..shape }, script);
+        assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() == Step(25)), Ok(true));
+        assert_eq!(world.counts().fences, 0);
+    }
+}
+
+#[test]
 fn a_deputy_does_the_work_of_a_main_group_that_dies() {
     for shape in shapes(4) {
         let mut world = exporting(shape, WORK);
@@ -139,6 +150,16 @@ fn work_that_is_lost_with_both_deputies_is_logged() {
 fn a_main_group_that_hangs_costs_under_30_seconds() {
     for shape in [2, 4].into_iter().flat_map(shapes) {
         let mut world = exporting(shape, WORK);
+        world.inflict(Fault::Hang { node: holder(&world, "g0r0"), is_deaf: false }, FOR_GOOD);
+        assert_eq!(commit_within(&mut world, 29), (2, true, false));
+    }
+}
+
+#[test]
+fn so_does_one_that_hangs_in_undeclared_work() {
+    for shape in [2, 3, 5].into_iter().flat_map(shapes) {
+        let script = Script { is_declared: false, ..in_hook(WORK) };
+        let mut world = at_work(shape, script);
         world.inflict(Fault::Hang { node: holder(&world, "g0r0"), is_deaf: false }, FOR_GOOD);
         assert_eq!(commit_within(&mut world, 29), (2, true, false));
     }

@@ -9,6 +9,9 @@ use super::{
     trainer::{InFlight, Job, Status},
 };
 
+/// A deputy may take this many times as long as the main group over the rest of its hook.
+const AFTER_TURN_FACTOR: u32 = 3;
+
 /// What the host does while its trainer is idle, and whom it waits for.
 pub type Waiting = (HostPhase, Option<Blocker>);
 
@@ -108,6 +111,14 @@ impl ActivityTracker {
     /// For how long the script's hook has waited for its turn, if it still does.
     pub fn wait_for_turn(&self) -> Option<Duration> {
         self.progress.waits_for_turn.then_some(self.progress.wait_for_turn)
+    }
+
+    /// The part of a deputy's update that does not make it late. The main group may have spent the wait on
+    /// work that every group does, which the deputy could begin only afterwards.
+    pub fn time_after_turn(&self, longest: Duration) -> Duration {
+        let is_updating = matches!(self.doing, Doing::Task(Job::Apply(_)));
+        let time = (self.progress.wait_for_turn * AFTER_TURN_FACTOR).min(longest);
+        time * u32::from(is_updating && self.progress.script.is_none())
     }
 
     /// How long the trainer has had its task.

@@ -44,6 +44,7 @@ impl World {
             user_code: Duration::ZERO,
             left: script.follow_up_time * u32::from(step.0.is_multiple_of(script.every)),
             progressed_at: self.now,
+            rest: self.shape.rest_of_hook * u32::from(step.0.is_multiple_of(script.every)),
         });
         self.go_on_with_hook(node);
         None
@@ -79,7 +80,8 @@ impl World {
             call.progressed_at = now;
         }
         let is_at_work = has_work && (is_hung || !call.left.is_zero());
-        let is_done = call.has_turn.is_some() && !is_at_work;
+        let is_in_rest = call.has_turn.is_some() && now < call.began_at + call.waited + call.rest;
+        let is_done = call.has_turn.is_some() && !is_at_work && !is_in_rest;
         if is_done {
             (self.hosts[node.0].trainer.hooked, call.has_worked) = (step, true);
         }
@@ -107,7 +109,7 @@ impl World {
         if !is_done || is_blocked {
             let delay = match call.has_turn {
                 Some(_) if is_blocked => POLL / 10,
-                Some(true) if !is_hung => call.left.min(POLL),
+                Some(true) if is_at_work && !is_hung => call.left.min(POLL),
                 _ => POLL,
             };
             self.hosts[node.0].trainer.hook = Some(call);

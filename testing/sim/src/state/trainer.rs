@@ -113,6 +113,8 @@ pub struct HookCall {
     pub user_code: Duration,
     pub left: Duration,
     pub progressed_at: Time,
+    /// Its part of `Shape::rest_of_hook`.
+    pub rest: Duration,
 }
 
 pub struct Running {

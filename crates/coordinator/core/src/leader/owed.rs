@@ -168,7 +168,7 @@ fn has_deferred_pass(view: View, host: HostId) -> bool {
 }
 
 /// One rank is enough, since the others wait for it in their next collective.
-fn waits_in_hook(view: View, group: GroupId) -> bool {
+pub(super) fn waits_in_hook(view: View, group: GroupId) -> bool {
     view.speakers(group).any(|host| is_waiting_deputy(view, host))
 }
 

@@ -97,7 +97,9 @@ impl Host {
 
     pub(super) fn current_activity(&self, now: Now) -> Activity {
         let group_version = self.view.group_version().unwrap_or_default();
-        self.activity.report(now, self.trainer.in_flight(), group_version)
+        let activity = self.activity.report(now, self.trainer.in_flight(), group_version);
+        let excused = self.activity.time_after_turn(self.view.timeouts().late_max);
+        Activity { elapsed: activity.elapsed.saturating_sub(excused), ..activity }
     }
 
     /// What the host is waiting for, given that the trainer is idle.

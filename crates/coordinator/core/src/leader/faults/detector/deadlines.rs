@@ -122,6 +122,10 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
     let is_blocked = |host| view.activity(host).waits_for == Some(Blocker::Collective);
     let is_comparable = compute.is_some() || !step.is_zero() && hosts().any(is_blocked);
     let progress = StepProgress { finished: times.len(), total: working.len(), pass: compute };
+    // Deputies have yet to run the rest of their hook, so they do not show how long an update takes.
+    let is_update_untimed = run_state.deputies().any(|it| owed::waits_in_hook(view, it))
+        && !working.iter().any(|it| view.has_finished(it));
+    let is_in = |host, phase| view.activity(host).phase == phase;
 
     for group in run_state.participants().iter() {
         // A long pass may be called off because a spare has taken a slot of the group at the quorum,
@@ -145,10 +149,14 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
                         HostPhase::Idle | HostPhase::Reduce | HostPhase::Transfer
                     )
             };
-            let ranks = view
-                .speakers(group)
-                .filter(is_pending)
-                .map(|it| Deadline::new(view, it, compute, margin));
+            // Declared code has a limit of its own, which the rank's mates must not extend.
+            let is_untimed =
+                is_update_untimed && !view.speakers(group).any(|it| is_in(it, HostPhase::UserCode));
+            let ranks = view.speakers(group).filter(is_pending).map(|it| {
+                let is_long = is_untimed && is_in(it, HostPhase::Update);
+                let least = view.timeouts().late_max * u32::from(is_long);
+                Deadline::new(view, it, compute, margin.max(least))
+            });
             out.extend(check_group(view, ranks, Severity::Blocking, Cause::Late));
         }
     }
