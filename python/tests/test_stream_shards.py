@@ -59,6 +59,15 @@ def test_another_number_of_shards_is_refused(stub, monkeypatch):  # noqa: F811
         train_on(Stream(lambda it: range(it.index, 99, it.count), shards=3, microbatches=2), 4)
     with pytest.raises(BadInputError, match="without end"):
         Stream(NUMBERS, shards=3, epochs=2)
+    with pytest.raises(BadInputError, match="an int of 2 or more"):
+        Stream(NUMBERS, shards=96 / 8)
+
+
+@pytest.mark.parametrize(("first", "second"), [(None, 2), (2, None)])
+def test_a_resumed_run_keeps_its_shards_even_if_the_stream_begins_alike(stub, first, second):  # noqa: F811
+    train_on(Stream(NUMBERS, shards=first, microbatches=1), 3)
+    with pytest.raises(BadInputError, match="the stream's number of shards"):
+        train_on(Stream(NUMBERS, shards=second, microbatches=1), 8)
 
 
 def test_a_run_gives_up_a_group_and_gets_it_back_through_a_kill_and_a_blackout(cluster: Cluster):

@@ -124,10 +124,12 @@ class Stream:
                 "the stream has a start, but Spareline would split it in a way of its own",
                 USE_A_FACTORY,
             )
-        if shards is not None and (shards < 2 or epochs or isinstance(source, DataLoader)):
+        if shards is not None and not (isinstance(shards, int) and shards >= 2):
+            raise refusal(f"shards is {shards!r}", "pass an int of 2 or more, or leave it out")
+        if shards is not None and (epochs or isinstance(source, DataLoader)):
             raise refusal(
                 f"shards is {shards}, which needs a stream without end that a function builds",
-                f"ask for two or more and for steps in place of epochs, and {USE_A_FACTORY}",
+                f"ask for steps in place of epochs, and {USE_A_FACTORY}",
             )
         self.source, self.start, self.shards = source, start, shards
         self.epochs = epochs
