@@ -65,6 +65,8 @@ def build(ways: Collection[str]) -> tuple[spareline.Run, Callable[[Tensor], None
 
         for module in *model[::2], model:
             fully_shard(module)
+        # This broadcasts the generator, from a GPU that PyTorch would guess by the rank.
+        torch.rand_like(model[0].weight)
     if "layers" in ways:
         sample = torch.zeros(4, 16, device="cuda", requires_grad=True)
         torch.cuda.make_graphed_callables(model[2], (sample,))

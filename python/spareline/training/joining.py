@@ -76,6 +76,7 @@ def init_process_group(
     # The launcher's `sitecustomize` keeps track. Without it, any script may have read the rank.
     is_rank_unread = getattr(os.environ, "spareline_rank_is_unread", False)
     torch_compat.check_sharding()
+    torch_compat.keep_dtensor_rng_on_own_gpu()
     device = kind.before_joining(Backends.named(backend), device)
     connection = Connection(0, [], None)
     # A spare waits here, so this is where it can be a witness.
