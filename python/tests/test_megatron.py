@@ -308,6 +308,7 @@ def test_a_setting_that_cannot_be_honoured_is_refused_by_name(built, monkeypatch
         (chunk.config, "moe_router_load_balancing_type", ["aux_loss", "quantile_balancing"]),
         (chunk.config, "finalize_model_grads_func", None),
         (optimizer.config, "optimizer", "soap"),
+        (optimizer.config, "muon_tp_mode", "layer_sharded"),
     ]:
         with monkeypatch.context() as patch, pytest.raises(BadInputError, match=f"{name} is "):
             patch.setattr(owner, name, value)

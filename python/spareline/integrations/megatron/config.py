@@ -17,6 +17,7 @@ _OVERFLOW = "only Megatron's own loop repeats a pass whose tokens did not fit"
 _ONE_GROUP = "it would see only one group's tokens"
 _ONE_NORM = "the run clips all gradients by one norm"
 _ALONE = "a rank must be able to update without the others"
+_LAYER_SHARDED = 'it would take a shard for the whole matrix; "duplicated" is the same update'
 
 _OPTIMIZERS = "adam", "sgd", "muon"
 
@@ -126,6 +127,8 @@ def checked_optimizers(optimizer: Any) -> list[Any]:
         _check(each.config, _OF_OPTIMIZER)
         if isinstance(each, ChainedOptimizer) or each.config.optimizer not in _OPTIMIZERS:
             _refuse(each.config, "optimizer", "only Adam, SGD and Muon are supported")
+        if each.config.muon_tp_mode == "layer_sharded":
+            _refuse(each.config, "muon_tp_mode", _LAYER_SHARDED)
         if each.config.clip_grad != chained[0].config.clip_grad:
             _refuse(each.config, "clip_grad", "another optimizer of the chain has another")
     return chained
