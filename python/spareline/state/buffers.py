@@ -242,4 +242,5 @@ def _has_floats(tensor: Tensor) -> bool:
 
 
 def _as_floats(tensor: Tensor) -> Tensor:
-    return (tensor.detach().abs() if tensor.is_complex() else tensor.detach()).float()
+    values = tensor.detach().resolve_conj()
+    return (torch.view_as_real(values) if values.is_complex() else values).float()
