@@ -25,6 +25,12 @@ Reading the features' sources showed these, each of which would have given a wro
 - A replay of Megatron's whole schedule does not call `finalize_model_grads_func`, where the adapter counted tokens and expert loads.
 - With `moe_expert_rank_capacity_factor`, Megatron's own loop repeats a pass whose tokens overflowed. Spareline does not run that loop, so this setting and `moe_paged_stash` are refused.
 
+Running the features together showed three more, which ended with an error:
+
+- QK-clip keeps a layer's logits in a Python list, to which a replay adds nothing. The adapter now keeps their maximum in one tensor.
+- A graph of all micro-batches cannot take the further ones of a balanced run. torchtitan's graphs are off there, unless each holds one micro-batch.
+- DTensor guesses a rank's GPU from its number, and a native group refuses a tensor on another GPU than its own. Its generator now uses the current GPU.
+
 torchtitan's DeepEP, HybridEP and asynchronous linear layers return their gradients through autograd. `dist_moe` adds to the gradient of the gathered weights in place, which FSDP2 then reduces as any other. The libraries behind them were not read.
 
 ## Hangs that no hook sees

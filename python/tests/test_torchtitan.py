@@ -338,7 +338,16 @@ def deepseek() -> Trainer.Config:
 
 @pytest.mark.skipif(not find_spec("fakegpu"), reason="this needs testing/fakegpu/run")
 @pytest.mark.parametrize(
-    "case", ["llama fsdp validate", *only_in_full("llama fsdp accumulate", "llama pp validate")]
+    "case",
+    [
+        "llama fsdp validate",
+        *only_in_full(
+            "llama fsdp accumulate",
+            "llama pp validate",
+            "llama pp accumulate",
+            "deepseek fsdp accumulate batch-wise group-loads qk-clip",
+        ),
+    ],
 )
 def test_its_cuda_graphs_stay_on_and_a_kill_restarts_the_group(cluster: Cluster, case: str):
     case = f"{case} graphs pretrained faults"
@@ -403,6 +412,17 @@ def test_a_recipe_with_a_fast_kernel_gets_native_process_groups(monkeypatch):
         with monkeypatch.context() as patch, pytest.raises(BadInputError, match=setting):
             patch.setenv("SPARELINE_PROCESS_GROUPS", "proxy")
             settings.process_groups(config)
+
+
+@pytest.mark.parametrize("per_microbatch", [False, True])
+def test_a_balanced_run_keeps_only_graphs_that_suit_any_batch(monkeypatch, per_microbatch: bool):
+    training = (config := deepseek()).training
+    training.disable_cuda_graphs, training.cuda_graph_per_microbatch_group = False, per_microbatch
+    monkeypatch.setattr(settings, "cuda_graphs_supported", lambda: True)
+    group = SimpleNamespace(slot=SimpleNamespace(is_balanced=True))
+    monkeypatch.setattr(replica_group, "_current", group)
+    settings.for_one_group(config, GROUPS, run_seed=0)
+    assert training.disable_cuda_graphs is not per_microbatch
 
 
 def test_code_that_would_be_bypassed_or_see_only_one_group_is_refused_by_name():

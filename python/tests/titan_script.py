@@ -164,6 +164,13 @@ def clip_as_kimi(config: Trainer.Config) -> None:
     DeepSeekV3Model._register_optimizer_hooks = staticmethod(register)
 
 
+def grouped_product(rows, matrices, offs):
+    """In float32, PyTorch's own reads the offsets on the CPU, which a CUDA graph cannot."""
+    numbers = torch.arange(len(rows), device=rows.device)[:, None]
+    is_own = (numbers < offs) & (numbers >= torch.cat([offs[:1] * 0, offs[:-1]]))
+    return ((rows @ matrices) * is_own.T[..., None]).sum(0)
+
+
 def count_experts_in_each_replica() -> None:
     """Makes plain torchtitan compute what `count_experts_per_group` stands for."""
     replica = cache(lambda: dist.new_subgroups(dist.get_world_size() // GROUPS)[0])
@@ -283,6 +290,8 @@ if __name__ == "__main__":
     if "bfloat16" not in features:
         # torchtitan computes the experts in bfloat16, whose rounding would hide small mistakes.
         torch.Tensor.bfloat16 = torch.Tensor.float
+    if "graphs" in features:
+        torch._grouped_mm = grouped_product
     if "--plain" in features and "group-loads" in features:
         count_experts_in_each_replica()
     if "--seed-checkpoint" in features:

@@ -85,7 +85,7 @@ def experts_counted_per_group(config: Any, groups: int) -> set[int]:
                 "to accept that, return with_spareline(config, count_experts_per_group=True) from "
                 "the recipe; docs/TORCHTITAN.md has the measured difference",
             )
-        if (group := replica_group.current()) is not None and group.slot.is_balanced:
+        if _is_balanced():
             raise refusal(
                 f'{cause}, and with global_batch = "balanced" a fault would change which it sees',
                 'set global_batch to "constant"',
@@ -141,6 +141,12 @@ def for_one_group(config: Trainer.Config, groups: int, run_seed: int) -> None:
     if config.optim.enable_cuda_graph:
         _log.warning("optim.enable_cuda_graph has no effect, because Spareline runs the update")
         config.optim.enable_cuda_graph = False
+    if _is_balanced() and _has_graphs(config) and not training.cuda_graph_per_microbatch_group:
+        _log.warning(
+            'CUDA graphs are off, because global_batch = "balanced" changes the number of '
+            "micro-batches; set training.cuda_graph_per_microbatch_group to keep them"
+        )
+        training.disable_cuda_graphs = True
 
     if (checkpointer := config.checkpointer) is not None:
         if not checkpointer.load_only:
@@ -159,8 +165,16 @@ def _needs_native_groups(config: Trainer.Config) -> Iterator[str]:
         yield "parallelism.fsdp_symm_mem_scope"
     if config.dist_moe_runtime is not None:
         yield "dist_moe_runtime"
-    if not config.training.disable_cuda_graphs and cuda_graphs_supported():
+    if _has_graphs(config):
         yield "training.disable_cuda_graphs=False"
+
+
+def _has_graphs(config: Trainer.Config) -> bool:
+    return not config.training.disable_cuda_graphs and bool(cuda_graphs_supported())
+
+
+def _is_balanced() -> bool:
+    return (group := replica_group.current()) is not None and group.slot.is_balanced
 
 
 def _unsupported(config: Trainer.Config) -> Iterator[tuple[str, str, str]]:
