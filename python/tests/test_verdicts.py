@@ -117,7 +117,14 @@ def test_verdicts_outlast_a_power_cut(lab, ranks):
     nodes.restart("c0")
     assert wait(lambda: nodes.status().get("current"), 60)
     nodes.start(*nodes.hosts)
-    nodes.reach(step + 3, 120)
+
+    def have_all_warmed_up() -> bool:
+        """The first hosts to return may get other ranks, and no launcher restarts them here."""
+        ended = (it for it in nodes.hosts if not nodes.is_running(it))
+        nodes.start(*(it for it in ended if "this process must start over" in nodes.log(it)))
+        return nodes.step() >= step + 3 and all(bench.passes(it) > before[it] for it in before)
+
+    assert wait(have_all_warmed_up, 120), nodes.says()
     # The main group may also repeat what follows the last step.
     assert sorted(bench.passes(it) - before[it] for it in nodes.hosts)[:ranks] == [1] * ranks
     assert all(map(nodes.is_running, nodes.hosts))
