@@ -19,7 +19,7 @@ from threading import Event, Thread
 import hub
 from spec import Record, Spec, read
 
-WORKER = Path(__file__).with_name("worker.py")
+WORKER = Path(__file__).resolve().with_name("worker.py")
 SPARELINE = Path(sys.executable).with_name("spareline")
 PORTS_PER_RUN = 8
 
@@ -99,7 +99,8 @@ class Run:
             self._start([*command, bind, f"--min_replicas={spec.groups}"])
 
     def _work(self) -> None:
-        spec, command = self.spec, [WORKER, self.out]
+        # Every machine gets the same arguments, as in a real job. Others would each be checked anew.
+        spec, command = self.spec, [WORKER, "."]
         if spec.system == "spareline":
             is_spare, first_step = self.group >= spec.groups, f"{self.name}-step"
             # Spares come last, so that every system trains on the same machines.
@@ -149,7 +150,12 @@ class Run:
         environment = os.environ | {k: str(v) for k, v in (variables | more).items()}
         with (self.out / "output.log").open("a") as log:
             process = subprocess.Popen(
-                command, env=environment, stdout=log, stderr=log, start_new_session=True
+                command,
+                cwd=self.out,
+                env=environment,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
             )
         self._stack.callback(_kill, process)
         return process
@@ -170,6 +176,9 @@ def _options() -> argparse.Namespace:
     def addresses(text: str) -> list[str]:
         return text.split(",")
 
+    def absolute(text: str) -> Path:
+        return Path(text).resolve()
+
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("runs", nargs="+", metavar="SYSTEM[,KEY=VALUE...]", help="spec.py has the systems and keys")
@@ -180,9 +189,9 @@ def _options() -> argparse.Namespace:
     add("--index", type=int, help="this machine's place in those two lists; without it, play all")
     add("--interface", default="lo", help="the network interface that has this machine's address")
     add("--port", type=int, default=7400, help=f"the first of {PORTS_PER_RUN} for each run")
-    add("--credentials", type=Path, required=True, help="from `spareline credentials`")
-    add("--out", type=Path, required=True, help="for the records; a power cut must spare it")
-    add("--data", type=Path, required=True, help="for Spareline's files, on a local disk")
+    add("--credentials", type=absolute, required=True, help="from `spareline credentials`")
+    add("--out", type=absolute, required=True, help="for the records; a power cut must spare it")
+    add("--data", type=absolute, required=True, help="for Spareline's files, on a local disk")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of [run]")
     add("--limit-s", type=float, default=600, help="a run that takes longer is given up")
     options = parser.parse_args()
