@@ -59,7 +59,7 @@ def cost_of(kind, groups: int, monkeypatch, *, is_sharded: bool = False) -> tupl
     tensors = [torch.ones(shape, device=device) for shape in [(512, 1024), (512,)] * 8]
     cut = bucketing.Bucketing(tensors)
     settings = Settings(cut, SumBuffer(cut, device), measured=range(len(tensors) * is_sharded))
-    lane = Mock(rank=0, size=groups, is_on_stream=True)
+    lane = Mock(rank=0, size=groups, is_on_stream=True, has_only_all_to_all=False)
     reduction = kind(settings, lane, Allotment(groups, range(groups)), stripe=[])
     offers = [Offer([tensors[each] for each in bucket.members], None) for bucket in cut.buckets]
     monkeypatch.setattr(device_digest, "hash_each", meter.hash_each)
