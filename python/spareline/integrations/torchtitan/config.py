@@ -141,7 +141,7 @@ def for_one_group(config: Trainer.Config, groups: int, run_seed: int) -> None:
     if config.optim.enable_cuda_graph:
         _log.warning("optim.enable_cuda_graph has no effect, because Spareline runs the update")
         config.optim.enable_cuda_graph = False
-    if _is_balanced() and _has_graphs(config) and not training.cuda_graph_per_microbatch_group:
+    if _has_graphs(config) and not training.cuda_graph_per_microbatch_group and _is_balanced():
         _log.warning(
             'CUDA graphs are off, because global_batch = "balanced" changes the number of '
             "micro-batches; set training.cuda_graph_per_microbatch_group to keep them"
