@@ -1,7 +1,6 @@
 """This process as one rank of a replica group, from `init_process_group` to the script's end."""
 
 import atexit
-import json
 import os
 import threading
 import time
@@ -22,6 +21,7 @@ from spareline.background import in_background
 from spareline.connection import Connection
 from spareline.errors import GroupBroken, RestartRequired, refusal
 from spareline.parallel import lockstep
+from spareline.parallel.as_json import gather_as_json
 from spareline.parallel.backends import Backends
 from spareline.parallel.connections import identify
 from spareline.parallel.process_group import Call, GroupFactory, ProxyGroup, Subgroup
@@ -214,17 +214,7 @@ class ReplicaGroup:
 
     def gather(self, value: Any) -> list[Any]:
         """Every rank's value, by way of JSON."""
-        text = json.dumps(value).encode()
-        longest = torch.tensor([len(text)], device=self._own_device())
-        dist.all_reduce(longest, dist.ReduceOp.MAX, self._own)
-        length = int(longest)
-        self.router.check()
-        ours = torch.frombuffer(bytearray(text.ljust(length)), dtype=torch.uint8)
-        rows = [torch.empty_like(ours, device=longest.device) for _ in range(self.size)]
-        dist.all_gather(rows, ours.to(longest.device), self._own)
-        texts = torch.stack(rows).cpu().numpy()
-        self.router.check()
-        return [json.loads(row.tobytes()) for row in texts]
+        return gather_as_json(value, self._own, self._own_device(), self.router.check)
 
     @contextmanager
     def updating_alone(self) -> Iterator[None]:

@@ -16,6 +16,7 @@ from spareline.integrations.megatron import pretrain
 from spareline.integrations.megatron.config import chained_in
 from spareline.integrations.megatron.places import Place, places_in
 from spareline.integrations.megatron.weights import masters_in
+from spareline.parallel.as_json import gather_as_json
 
 
 def load_export(
@@ -47,8 +48,8 @@ def load_export(
     samples = _consumed_samples(data, samples_in, accept_repeats)
     chunks = [model] if isinstance(model, nn.Module) else list(model)
     places = {k: it for chunk in chunks for k, it in places_in(unwrap_model(chunk)).items()}
-    shapes: list[Any] = [None] * dist.get_world_size()
-    dist.all_gather_object(shapes, {it.name: it.shape for it in places.values()})
+    own = {it.name: list(it.shape) for it in places.values()}
+    shapes = gather_as_json(own, dist.group.WORLD, next(iter(places)).device)
     exported.check_model({name: shape for each in shapes for name, shape in each.items()})
     schedule = None if scheduler is None else exported.entry("megatron_scheduler", "Megatron")
     weights, states = exported.model(with_tied=True), exported.optimizer_states()
