@@ -99,7 +99,7 @@ class Run:
             self._start([*command, bind, f"--min_replicas={spec.groups}"])
 
     def _work(self) -> None:
-        # Every machine gets the same arguments, as in a real job. Others would each be checked anew.
+        # Every machine gets the same arguments, as in a real job. Others are each checked anew.
         spec, command = self.spec, [WORKER, "."]
         if spec.system == "spareline":
             is_spare, first_step = self.group >= spec.groups, f"{self.name}-step"

@@ -32,5 +32,5 @@ def test_no_object_for_each_gradient_grows_old(tmp_path, monkeypatch):
             run.step()
     finally:
         gc.callbacks.remove(count_young_tensors)
-    # Now and then a sweep meets the work of another thread. A full collection takes dozens of those.
+    # Now and then a sweep meets the work of another thread. A full collection takes dozens.
     assert median(promoted) < TENSORS // 4
