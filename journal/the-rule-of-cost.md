@@ -47,6 +47,7 @@ Each host puts its partner into the round's report, and a pair measures only if 
 - **Each slower spare became the measure for the next**, so two equally slow spares looked like slow data. The measure is now the best host that the slot has had.
 - **That measure never aged.** Once a group's data had grown from 0.1 s late to 0.3 s, every successor was slower than the best host, and 400 steps had 20 swaps. The back-off now begins after four such successors. One alone would keep a truly better host waiting for minutes.
 - **A cleared host that was brought home had no back-off.** It took turns with a spare from another domain, 10 times in 400 steps.
+- **The main group's logging looked like a slow machine.** Without a spare that group was left out, the next one took over the role and the delay, and so on. In the simulator, eight groups whose main one logged for 0.3 s in steps of 1 s committed 76% of their batches. Now the second such verdict clears the first host, and the delay moves nobody.
 
 ## What it gains
 
@@ -65,5 +66,6 @@ Real PyTorch on CPUs, with passes that sleep, in a development build. Each figur
 - A verdict takes five steps however long they are, so a very slow loader costs far more than twice the price. Fewer steps would not tell it from a few long batches.
 - Delay that follows one group's data looks like a slow machine until one swap has shown otherwise. The swaps then come four times as far apart each time.
 - If that group is the only late one and every spare is as slow, the leader takes the delay for the data's, and waits.
+- Logging on the main group costs that group a few absences before the leader has seen a second main group for long enough. With an idle spare it is treated like the group's data.
 - With two groups, the first five long pauses of a run fall on the same one once in sixteen runs. That costs one needless swap.
 - A new leader has no prices until its first commit, and no evidence against any machine.

@@ -189,6 +189,46 @@ fn a_verdict_is_taken_back_if_the_delay_follows_the_data() {
     assert!(world.run_state().unwrap().assignments().hosts().all(|it| it.1.failure_count == 0));
 }
 
+/// A script logs on its main group, and that role passes to the next group if this one is left out.
+#[test]
+fn a_delay_that_follows_the_main_group_does_not_take_out_one_group_after_another() {
+    let patterns: [fn(u64) -> Duration; 2] =
+        [|_| ms(300), |step| ms(700) * u32::from(step % 3 == 0)];
+    for logging in patterns {
+        let mut world = cluster(8, 0, 100);
+        let mut train_and_log = |steps| {
+            let (mut fewest, mut changes) = (8, 0);
+            for _ in 0..steps {
+                let groups = world.run_state().unwrap().contributors().clone();
+                let main = holder(&world, &format!("{}r0", groups.iter().next().unwrap()));
+                world.host_nodes().for_each(|it| world.delay(it, StepPhase::Pass, |_| ms(0)));
+                world.delay(main, StepPhase::Pass, logging);
+                changes += train(&mut world, 1).changes;
+                fewest = fewest.min(groups.len());
+            }
+            (fewest, changes)
+        };
+        assert!(train_and_log(200).0 >= 7);
+        assert_eq!(train_and_log(250), (8, 0));
+
+        // The role excuses no larger delay.
+        world.delay(holder(&world, "g0r0"), StepPhase::Pass, |_| ms(700));
+        assert_eq!(train(&mut world, 120).verdicts.first(), Some(&(StepPhase::Pass, false)));
+    }
+}
+
+#[test]
+fn two_slow_machines_are_left_out_although_each_is_the_main_one_in_turn() {
+    let mut world = cluster(8, 0, 100);
+    for slot in ["g0r0", "g1r0"] {
+        world.delay(holder(&world, slot), StepPhase::Pass, |_| ms(800));
+    }
+    train(&mut world, 100);
+    // All eight would commit 1,300 batches, and the six alone 1,750.
+    let batches = batches_in(&mut world, 300);
+    assert!(batches > 1550, "{batches}");
+}
+
 /// Every successor is then slower than the first host was.
 #[test]
 fn the_tries_also_thin_out_if_the_data_has_grown_since_the_first() {

@@ -5,15 +5,20 @@
 //! The group leaves the run only if waiting for it has cost more than doing without it.
 //!
 //! If the successor is as late in the same phase, the cause is the group's data or work. The log then clears
-//! the first host, and the group's next verdict takes several times the delay. A new leader begins anew.
+//! the first host, and the group's next verdict takes several times the delay. `main_role` does the same for
+//! a delay that passes from one main group to the next. A new leader begins anew.
 
+mod main_role;
 mod tallies;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{GlobalBatch, GroupId, GroupSet, HostId, Slot, StepPhase};
 
-use self::tallies::{Crew, Tallies, Waits};
+use self::{
+    main_role::MainRole,
+    tallies::{Crew, Tallies, Waits},
+};
 use super::detector::{Severity, Suspicion};
 use crate::{
     leader::{
@@ -63,6 +68,11 @@ impl Verdict {
         Fault { host, cause: Cause::Slow, evidence }
     }
 
+    /// Within how many steps the same delay would surely get a verdict again.
+    fn steps_to_watch(&self) -> u64 {
+        self.steps * u64::from(BACK_OFF_FACTOR) + WATCH_STEPS_MIN
+    }
+
     /// Whether this delay is clearly smaller or larger than an earlier one, or like it.
     fn compare(&self, earlier: &Self) -> std::cmp::Ordering {
         let (now, then) = (self.per_step * 2, earlier.per_step);
@@ -87,6 +97,7 @@ pub struct Stragglers {
     tallies: Tallies,
     verdicts: BTreeMap<Crew, Verdict>,
     precedents: BTreeMap<GroupId, Precedent>,
+    main_role: MainRole,
     /// The hosts whose verdicts the log has yet to take back.
     cleared: Vec<HostId>,
     /// How long steps take if no group is late.
@@ -113,9 +124,14 @@ impl Stragglers {
         self.pace.push(step.took.saturating_sub(step.delays.iter().map(|it| it.cost).sum()));
         (waits.groups, waits.pace) = (step.groups.clone(), self.pace.get());
         waits.long_batch = view.timing().long_batch().unwrap_or_default();
+        if let Some(group) = self.main_role.note_step(view.run_state.latest_main_group()) {
+            view.members(group).for_each(|host| self.forget(view.run_state, host));
+        }
         self.tallies.record(&waits);
         self.judge(view);
         self.review_precedents(view, &waits.groups);
+        let was_late = |group| lateness.contains_key(&group);
+        self.cleared.extend(self.main_role.review(&mut self.verdicts, was_late));
         if !self.verdicts.is_empty() {
             self.weigh_leaving_out(view, &waits.groups, &lateness);
         }
@@ -250,7 +266,8 @@ impl Stragglers {
                 }
                 let verdict = self.verdicts().find(|it| it.host == fault.host).copied();
                 if let Some(verdict) = verdict.filter(|_| fault.cause == Cause::Slow) {
-                    let steps_left = verdict.steps * u64::from(BACK_OFF_FACTOR) + WATCH_STEPS_MIN;
+                    self.main_role.note_acted_on(slot.group, verdict);
+                    let steps_left = verdict.steps_to_watch();
                     let precedent =
                         Precedent { verdict, slot, steps_left, is_refuted: false, retries: 0 };
                     // The next spare must beat the best host that the slot has had, not the latest.
