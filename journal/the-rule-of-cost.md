@@ -47,6 +47,7 @@ Each host puts its partner into the round's report, and a pair measures only if 
 - **Each slower spare became the measure for the next**, so two equally slow spares looked like slow data. The measure is now the best host that the slot has had.
 - **That measure never aged.** Once a group's data had grown from 0.1 s late to 0.3 s, every successor was slower than the best host, and 400 steps had 20 swaps. The back-off now begins after four such successors. One alone would keep a truly better host waiting for minutes.
 - **A cleared host that was brought home had no back-off.** It took turns with a spare from another domain, 10 times in 400 steps.
+- **A group was left out for its slow disk**, although that disk held the only second copy of the sums. Steps then stopped being durable for as long as it was out. Now only a spare relieves such a disk.
 - **The main group's logging looked like a slow machine.** Without a spare that group was left out, the next one took over the role and the delay, and so on. In the simulator, eight groups whose main one logged for 0.3 s in steps of 1 s committed 76% of their batches. Now the second such verdict clears the first host, and the delay moves nobody.
 
 ## What it gains

@@ -248,8 +248,6 @@ fn commits_go_on_waiting_for_a_slow_disk_that_no_other_can_replace() {
     {
         let mut shape = with_halves(groups, ranks, SECOND / 10);
         shape.spec.hosts_per_domain = per_domain;
-        // A spare's disk could replace it.
-        shape.spec.timeouts.swap_min = FOR_GOOD;
         let mut world = at_step(shape, 1, 3);
         world.slow_sum_disk(holder(&world, "g0r0"), 50);
         full.iter().for_each(|it| world.inflict(Fault::DiskFull(holder(&world, it)), FOR_GOOD));

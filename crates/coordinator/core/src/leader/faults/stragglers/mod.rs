@@ -209,7 +209,10 @@ impl Stragglers {
         let time = |group| (pace + late.get(&group).copied().unwrap_or_default(), group);
         let mut steps = Vec::from_iter(groups.iter().map(time));
         steps.sort_unstable_by(|a, b| b.cmp(a));
-        let accused: GroupSet = self.open(view).filter_map(|it| view.group(it.host)).collect();
+        // A slow disk loses its stripe if others can take that. If it still has one, durable steps depend on it.
+        let may_leave = |it: &&Verdict| !matches!(it.phase, StepPhase::Disk | StepPhase::Sync);
+        let accused: GroupSet =
+            self.open(view).filter(may_leave).filter_map(|it| view.group(it.host)).collect();
         let room = run_state.participants().len().saturating_sub(view.groups_to_keep());
         let room = room.min(steps.len() - 1);
         let eligible = steps.iter().take(room).take_while(|it| accused.contains(it.1)).count();
