@@ -7,7 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use spareline_protocol::{GroupId, HostId, StepPhase};
 
-use super::{BACK_OFF_MEMORY_STEPS, Verdict, tallies::Crew};
+use super::{
+    tallies::Crew,
+    verdict::{BACK_OFF_MEMORY_STEPS, Verdict},
+};
 
 #[derive(Debug, Default)]
 pub(super) struct MainRole {

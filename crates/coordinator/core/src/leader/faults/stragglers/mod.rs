@@ -10,14 +10,17 @@
 
 mod main_role;
 mod tallies;
+mod verdict;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{GlobalBatch, GroupId, GroupSet, HostId, Slot, StepPhase};
 
+pub use self::verdict::Verdict;
 use self::{
     main_role::MainRole,
     tallies::{Crew, Tallies, Waits},
+    verdict::{BACK_OFF_FACTOR, BACK_OFF_MEMORY_STEPS},
 };
 use super::detector::{Severity, Suspicion};
 use crate::{
@@ -26,59 +29,13 @@ use crate::{
         hosts::timing::{MovingMedian, TimingStats},
         step_times::Delays,
     },
-    run_state::{Cause, Change, Evidence, Fault, RunState},
+    run_state::{Cause, Change, RunState},
 };
 
-/// Each swap that has not helped makes the next wait for this many times the delay.
-const BACK_OFF_FACTOR: u32 = 4;
 /// If so many successors in a row were slower still, the group's work has more likely grown.
 const QUICK_RETRIES_MAX: u32 = 4;
-/// A successor is watched for that many times the steps of the verdict, and this many more.
-const WATCH_STEPS_MIN: u64 = 20;
-/// A back-off ends once its delay has been away for this many steps.
-const BACK_OFF_MEMORY_STEPS: u64 = 200;
 /// Steps that were longer by less than this part leave the deadlines nearly as they were.
 const SIZE_THAT_WIDENS_DEADLINES: f64 = 0.25;
-
-/// A host whose delays have cost more than a swap.
-#[derive(Clone, Copy, Debug)]
-pub struct Verdict {
-    /// The host.
-    pub host: HostId,
-    /// The phase in which it has cost most.
-    pub phase: StepPhase,
-    /// For how long commits have waited for its machine.
-    pub cost: Duration,
-    /// Whether the leader holds back, because the last swap for this delay has not helped.
-    pub is_put_off: bool,
-    /// How many steps it has delayed, and how many have passed meanwhile.
-    offences: u32,
-    steps: u64,
-    per_step: Duration,
-    price: Duration,
-    /// By how many seconds the run would be ahead if the group had left at the verdict.
-    forgone_s: f64,
-}
-
-impl Verdict {
-    /// What the log is told.
-    pub(super) fn fault(&self, has_successor: bool) -> Fault {
-        let Self { host, phase, cost, offences: steps, price, .. } = *self;
-        let evidence = Evidence::Delayed { phase, steps, cost, price, has_successor };
-        Fault { host, cause: Cause::Slow, evidence }
-    }
-
-    /// Within how many steps the same delay would surely get a verdict again.
-    fn steps_to_watch(&self) -> u64 {
-        self.steps * u64::from(BACK_OFF_FACTOR) + WATCH_STEPS_MIN
-    }
-
-    /// Whether this delay is clearly smaller or larger than an earlier one, or like it.
-    fn compare(&self, earlier: &Self) -> std::cmp::Ordering {
-        let (now, then) = (self.per_step * 2, earlier.per_step);
-        now.clamp(then, then * 3).cmp(&now).reverse()
-    }
-}
 
 /// A verdict that the run has acted on, and for how many more steps of its group it matters.
 #[derive(Debug)]
