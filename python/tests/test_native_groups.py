@@ -205,7 +205,21 @@ def test_a_successor_imports_early_only_what_the_scripts_variables_cannot_have_c
     mate = slots(cluster)[1, 0][1]
     assert (cluster.out / f"early-{mate}").read_text() == "torch"
     assert (cluster.out / f"early-{pid}").read_text() == ""
-    assert len(pids := children(cluster.launcher.pid)) > len(cluster.pids())
+    pids = children(cluster.launcher.pid)
+    assert len(pids) > len(cluster.pids())
+
+    def processes_of(name: str) -> int:
+        found = 0
+        for pid in children(cluster.launcher.pid):
+            with suppress(OSError):
+                found += f"SPARELINE_NAME={name}\0" in Path(f"/proc/{pid}/environ").read_text()
+        return found
+
+    drained = cluster.holder(0, 1)
+    cluster.until("it had a successor", lambda: processes_of(drained) == 2)
+    cluster.command("drain", "--force", drained)
+    cluster.until("its successor had gone too", lambda: processes_of(drained) == 0)
+    pids += children(cluster.launcher.pid)
     cluster.stop()
     assert not any(map(is_running, pids))
 

@@ -311,6 +311,7 @@ impl Machine {
         }
         for &(index, exit) in exits {
             self.on_exit(index, exit, status)?;
+            self.nodes[index].end_needless_successor();
         }
         if status.current {
             if self.ending.deserter.is_some() {

@@ -314,6 +314,13 @@ impl Node {
         self.state = ProcessState::Due(Instant::now() + delay);
     }
 
+    /// A node that is not started again must not keep a waiting process, which holds memory.
+    pub(super) fn end_needless_successor(&mut self) {
+        if self.has_ended() {
+            self.successor = None;
+        }
+    }
+
     /// Asks the node to leave, and does not start it again. A host hands over its slot first.
     /// One that is in the code after its loop is leaving already, and may be saving.
     pub fn retire(&mut self) {
