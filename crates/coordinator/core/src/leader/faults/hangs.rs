@@ -110,8 +110,13 @@ pub(super) fn restart_hung_hosts(cx: &mut Context) {
             || run_state.ending().is_none() && is_drained(it) && view.is_hung(it)
     });
 
-    for host in Vec::from_iter(hung) {
-        cx.tell(host, Notice::Hung);
+    // Only its end gets a rank out of a native collective with a lost mate, but its script is sound.
+    let notice = |host| match view.is_dismissed(host) && view.may_wait_for_a_mate(host) {
+        true => Notice::StartOver("it has left its group, and cannot leave a collective".into()),
+        false => Notice::Hung,
+    };
+    for (host, notice) in Vec::from_iter(hung.map(|it| (it, notice(it)))) {
+        cx.tell(host, notice);
     }
 }
 
