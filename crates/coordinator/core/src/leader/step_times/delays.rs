@@ -126,13 +126,18 @@ fn share_out(run_state: &RunState, mut arrivals: Vec<Arrival>, phases: &[StepPha
         let (gap, awaited) = (at.saturating_sub(previous_at), arrivals.len() - nth);
         (cost, previous_at) = (cost + gap / awaited as u32, at.max(previous_at));
         let excess = |&phase: &_| times.get(phase).saturating_sub(usual.get(phase));
+        // Once its own disk has synced, a host waits only for the copy that it has sent to another.
+        let of_machine = |phase| match (phase, times.get(StepPhase::Sync)) {
+            (&StepPhase::Disk, sync) if !sync.is_zero() => excess(phase).min(sync),
+            _ => excess(phase),
+        };
         Some(Delay {
             host: run_state.assignments().holder(slot)?,
             phase: phases.iter().copied().max_by_key(excess)?,
             late_s: at.as_secs_f64() - middle.as_secs_f64(),
             cost,
             of_machine: cost
-                .min(phases.iter().filter(|it| OF_MACHINE.contains(it)).map(excess).sum()),
+                .min(phases.iter().filter(|it| OF_MACHINE.contains(it)).map(of_machine).sum()),
             alone: if awaited == 1 { gap } else { Duration::ZERO },
         })
     };
