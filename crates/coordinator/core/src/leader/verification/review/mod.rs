@@ -267,9 +267,11 @@ impl<'a> Verdicts<'a> {
     /// Gives each group at most one batch to compute in the next round.
     fn check(&self) -> Option<Entry> {
         let mut work = BTreeMap::new();
-        // A group shows that it can compute by doing a batch of its own again.
+        // A group shows that it can compute by doing a batch of its own again. Of several, as at the
+        // end of an epoch, it takes one that has worked.
         for by in self.unproven().filter(|by| !self.step.controls.contains_key(by)) {
-            let own = self.step.batches.iter().find(|batch| batch.own().by == by);
+            let own = self.step.batches.iter().filter(|batch| batch.own().by == by);
+            let own = own.min_by_key(|batch| batch.own().norm().is_none());
             work.extend(own.map(|batch| (by, batch.part.group)));
         }
         // Each doubtful batch gets one checker, and then a second if groups are left. They would be
