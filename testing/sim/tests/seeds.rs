@@ -60,6 +60,29 @@ fn a_usual_batch_after_a_resize_shows_nothing_about_a_late_host() {
     assert_eq!(campaign(81_002_105..81_002_106, 1).failures, []);
 }
 
+/// A lone native group loses two ranks in a pass, and a third has had SIGTERM.
+#[test]
+fn a_rank_that_leaves_while_it_waits_for_a_lost_mate_is_not_killed_as_hung() {
+    assert_eq!(campaign(6_800_000_900_201..6_800_000_900_202, 1).failures, []);
+}
+
+#[test]
+fn a_lone_group_trains_on_once_a_sigterm_has_had_no_kill() {
+    assert_eq!(campaign(91_001_412..91_001_413, 1).failures, []);
+}
+
+/// All hosts name one domain, so one of each lane sends the sum's second copy to another rank.
+#[test]
+fn a_host_that_waits_for_the_keeper_of_its_copy_is_not_swapped_as_slow() {
+    assert_eq!(campaign(95_002_043..95_002_044, 1).failures, []);
+}
+
+/// At the end of an epoch each of two groups has two batches, and the first of each is bad.
+#[test]
+fn a_group_with_a_bad_and_a_sound_batch_shows_with_the_sound_one_that_it_can_compute() {
+    assert_eq!(campaign(7_000_000_903_007..7_000_000_903_008, 1).failures, []);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..10 {

@@ -123,6 +123,8 @@ pub struct Checker {
     pub crowded: Option<(Shard, Time)>,
     /// The processes that have got SIGTERM.
     pub terminated: BTreeSet<u64>,
+    /// When the latest of those had its first.
+    pub terminated_at: Option<Time>,
     /// The processes that were told to exit.
     pub dismissed: BTreeSet<Option<u64>>,
 

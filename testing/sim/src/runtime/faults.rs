@@ -162,7 +162,9 @@ impl World {
 
     fn terminate(&mut self, node: Node) {
         if self.is_host(node) {
-            self.checker.terminated.extend(self.process(node).life);
+            if self.process(node).life.is_some_and(|it| self.checker.terminated.insert(it)) {
+                self.checker.terminated_at = Some(self.now);
+            }
             let leave = BackgroundWork::Event(Box::new(host::Event::Leave));
             self.after(Duration::ZERO, node, Local::Host(leave));
         } else {
