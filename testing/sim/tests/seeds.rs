@@ -83,6 +83,12 @@ fn a_group_with_a_bad_and_a_sound_batch_shows_with_the_sound_one_that_it_can_com
     assert_eq!(campaign(7_000_000_903_007..7_000_000_903_008, 1).failures, []);
 }
 
+/// The quorum needs its group, and it waits for a save before it takes its disk away.
+#[test]
+fn a_spare_replaces_a_signalled_rank_of_a_broken_native_group_before_the_notice_is_over() {
+    assert_eq!(campaign(6_800_000_904_011..6_800_000_904_012, 1).failures, []);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..10 {

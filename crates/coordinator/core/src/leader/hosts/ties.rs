@@ -50,6 +50,13 @@ impl View<'_> {
         self.time_to_restart().max(Timeouts::RESTART_WAIT_MAX * u32::from(is_alone))
     }
 
+    /// Whether the host can never work again: its group is broken, and after a SIGTERM it does not start over.
+    pub(crate) fn is_tied_for_good(&self, host: HostId) -> bool {
+        self.session(host).report.leaving
+            && self.ties(host).are_made()
+            && self.group(host).is_some_and(|it| self.why_broken(it).is_some())
+    }
+
     /// Whether a quorum can still be built. After a SIGTERM, no process of a broken group starts over.
     pub(crate) fn may_have_ties_for_quorum(&self) -> bool {
         let stays_tied = |host| {

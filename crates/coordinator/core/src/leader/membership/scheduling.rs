@@ -389,7 +389,7 @@ impl Scheduler<'_> {
         match self.view.run_state.phase() {
             _ if self.is_stopping() => true,
             Phase::Starting | Phase::BelowQuorum | Phase::Loading(_) => {
-                self.leavers.is_waiting(self.view, host)
+                self.leavers.is_waiting(self.view, host) && !self.view.is_tied_for_good(host)
             }
             _ => false,
         }
