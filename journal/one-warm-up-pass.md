@@ -60,3 +60,9 @@ The key does not cover a change that leaves that gradient alone and is kept only
 - A step function that chooses its own samples shows their number for the whole run only in the passes that compare two groups. Each process of such a script still runs those.
 
 Two bugs came from the ranks of a group taking different branches, and so different collectives: only some ranks take the second batch, and each rank drew its own name for a verdict of noise.
+
+## A false halt that the new order of arrival showed
+
+With two groups and a spare, a subtly wrong GPU halted the run in about half of the runs of one test, with a message that blamed the script. That happened when the sound worker had got its slot last.
+The spare then replaced the sound worker first, which took the other slot and so counted as new. The leader ignored what that worker had computed in its old slot, and saw two new processes against an old one.
+It now counts those results too. We suppose that the shared checks have made that order common, and did not reproduce the halt with the earlier commit.

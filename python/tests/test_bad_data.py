@@ -144,12 +144,14 @@ def test_wrong_gradients_an_unfit_spare_and_an_outage_cost_no_batch(cluster: Clu
     check(cluster, groups=3)
 
 
-def test_a_spare_shows_which_of_two_groups_is_wrong(cluster: Cluster):
+@pytest.mark.parametrize("group", [0, 1])
+def test_a_spare_shows_which_of_two_groups_is_wrong(cluster: Cluster, group: int):
+    """The spare may replace the sound host first, which then has to take the other slot."""
     options = "--groups 2 --min-groups 2 --spares 1 --coordinators 1 --set checks.sample_share=1"
     cluster.launch(options, SCRIPT, cluster.out)
     cluster.train(groups=2)
     cluster.until("every host had joined", lambda: len(cluster.status()["hosts"]) == 3)
-    wrong = cluster.holder(1)
+    wrong = cluster.holder(group)
     (cluster.out / f"{wrong}.subtle").touch()
     assert cluster.until("it was caught", lambda: blamed_for_results(cluster)) == [wrong]
     cluster.train(groups=2)

@@ -66,18 +66,15 @@ pub fn rule(view: View, step: &StepResults, batch: &Batch, repeats: &Repeats) ->
         let tries = all.iter().filter(|it| it.hosts == wrong.hosts).map(|it| it.error(right));
         let lasting = Some(tries.fold(error, f64::min)).filter(|&it| it > step.limits.tolerance);
         let close = (error / MARGIN).max(lasting.unwrap_or(0.0) / LASTING_MARGIN);
-        let seconds = |it: &&&Opinion| {
-            is_clear(it)
-                && !it.hosts.iter().any(|host| rivals.contains(host))
-                && agree(right, it)
-                && it.error(right) < close
-        };
-        let seconds = Vec::from_iter(all.iter().filter(seconds));
+        let is_alike = |it: &&&Opinion| is_clear(it) && agree(right, it) && it.error(right) < close;
+        let alike = all.iter().filter(is_alike);
+        let is_second = |it: &&&Opinion| !it.hosts.iter().any(|host| rivals.contains(host));
+        let seconds = Vec::from_iter(alike.clone().filter(is_second));
         if are_discredited(view, seconds.iter().copied().chain([&right]).copied(), wrong) {
             continue;
         }
-        if !seconds.is_empty() && is_older(wrong, seconds.iter().copied().chain([&right]).copied())
-        {
+        // A process counts as new in another slot, but what it computed in its old one still stands.
+        if !seconds.is_empty() && is_older(wrong, alike.chain([&right]).copied()) {
             return Ruling::NewAgainstOld;
         }
         // Two caught machines that agree may also have recovered, so it takes a spare to tell.
