@@ -18,9 +18,9 @@ from torch import nn
 
 from spareline._native import Peer, Roster, Sum
 from spareline.gradients.averaging import Gradients
+from spareline.host.tcp_store import StoreServer
 from spareline.parallel.backends import Backends
 from spareline.state.state import State
-from spareline.tcp_store import StoreServer
 
 SHAPES = {
     "even": [(512, 1024)] * 32,

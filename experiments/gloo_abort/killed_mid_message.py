@@ -15,8 +15,8 @@ import torch
 import torch.distributed as dist
 
 from spareline._native import Peer
+from spareline.host.tcp_store import StoreServer
 from spareline.parallel.communicator import Backends, Communicator, PeerLostError
-from spareline.tcp_store import StoreServer
 
 TRIALS = 8
 

@@ -19,8 +19,8 @@ from pathlib import Path
 from typing import Any
 
 from spareline._native import BadInputError
-from spareline.exported import Exported, new_folder
-from spareline.formats import FILE_BYTES_MAX, write_dcp, write_safetensors
+from spareline.export.exported import Exported, new_folder
+from spareline.export.formats import FILE_BYTES_MAX, write_dcp, write_safetensors
 
 
 def to_dcp(export: Path, folder: Path, *, model_key: str = "model") -> None:

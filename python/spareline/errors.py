@@ -4,8 +4,8 @@ import logging
 import os
 from enum import Enum
 
-from spareline import launcher
 from spareline._native import BadInputError
+from spareline.process import launcher
 
 #: Ends the hint of a refusal that a command meets if it takes `--from-store` for a fresh start.
 OR_WEIGHTS_ONLY = "or, to take only the weights, add --weights-only and begin in a new folder"

@@ -9,9 +9,9 @@ from typing import TYPE_CHECKING
 import torch.distributed as dist
 from torch.utils.data import DataLoader, DistributedSampler
 
-from spareline.connection import setting
 from spareline.errors import refusal
 from spareline.heuristics import Check
+from spareline.host.connection import setting
 from spareline.parallel import replica_group
 
 if TYPE_CHECKING:

@@ -16,10 +16,10 @@ from torch.distributed.tensor import DTensor, Shard
 
 from spareline._native import Peer, UnavailableError
 from spareline.errors import GroupBroken
+from spareline.host.tcp_store import StoreServer
 from spareline.parallel.communicator import Communicator
 from spareline.parallel.process_group import GroupFactory
 from spareline.parallel.router import Router
-from spareline.tcp_store import StoreServer
 
 server, versions = StoreServer("127.0.0.1"), count()
 router = Router(Mock())

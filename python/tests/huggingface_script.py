@@ -10,7 +10,7 @@ from torch.utils.data import Dataset
 
 import spareline
 import trainer_faults
-from spareline.connection import host_name
+from spareline.host.connection import host_name
 from spareline.integrations import huggingface
 
 SAMPLES, BATCH_SIZE, ACCUMULATION = 48, 2, 2

@@ -21,8 +21,8 @@ from spareline._native import Peer
 from spareline.gradients import witness
 from spareline.gradients.probe import PathProbe
 from spareline.gradients.stream import SideStream
+from spareline.host.tcp_store import StoreServer
 from spareline.parallel.backends import Backends
-from spareline.tcp_store import StoreServer
 
 parser = argparse.ArgumentParser()
 parser.add_argument("size", type=int)

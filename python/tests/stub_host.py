@@ -6,7 +6,7 @@ from queue import SimpleQueue
 from types import SimpleNamespace
 
 from spareline._native import Bytes, Done, GroupMembers, Peer, Roster, Sum, Task
-from spareline.tcp_store import StoreServer
+from spareline.host.tcp_store import StoreServer
 from spareline.training import totals
 
 

@@ -8,7 +8,7 @@ import torch
 from torch import nn
 
 import spareline
-from spareline import torch_compat
+from spareline.pytorch import torch_compat
 from spareline.state.attributes import Attributes, differences
 from spareline.state.model import Inventory
 

@@ -22,8 +22,8 @@ from spareline._native import Peer
 from spareline.gradients import ports
 from spareline.gradients.lane import Lane, Lanes
 from spareline.gradients.rounds import Round, Rounds
+from spareline.host.tcp_store import StoreServer
 from spareline.parallel.backends import Backends, Gloo
-from spareline.tcp_store import StoreServer
 
 CPU = torch.device("cpu")
 

@@ -10,11 +10,11 @@ import pytest
 import torch
 
 from conftest import NEEDS_GPU
+from spareline.encoding.tensors import as_bytes
 from spareline.gradients.bucketing import Bucketing
 from spareline.gradients.fingerprint import inspect
 from spareline.gradients.gradient import Offer
 from spareline.state import device_digest, digest
-from spareline.tensors import as_bytes
 
 DTYPES = [torch.bool, torch.bfloat16, torch.float32, torch.int64]
 

@@ -5,7 +5,7 @@ import sys
 
 SCRIPT = """
 import ctypes, itertools, os
-from spareline.environment import set_variables
+from spareline.process.environment import set_variables
 from spareline.parallel.backends import Backends
 
 def entries(array):

@@ -30,9 +30,9 @@ from spareline.gradients.passes import NativePacking, NativePasses, Passes
 from spareline.gradients.reduction import Reduction
 from spareline.gradients.rounds import Rounds
 from spareline.gradients.stream import SideStream
+from spareline.host.tcp_store import StoreServer
 from spareline.parallel.communicator import Backends, PeerLostError
 from spareline.state.state import State
-from spareline.tcp_store import StoreServer
 
 PATIENCE_S = 120
 

@@ -12,10 +12,10 @@ import torch
 import spareline
 import stub_host
 from cluster import Cluster
-from spareline import launcher
 from spareline._native import Roster, Task
 from spareline.gradients.averaging import Gradients
 from spareline.parallel.replica_group import ReplicaGroup
+from spareline.process import launcher
 from spareline.state.state import State
 from spareline.training.follow_up import FollowUp
 from trainer_faults import stopping_after, use_stub

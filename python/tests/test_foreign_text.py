@@ -4,10 +4,11 @@ from contextlib import closing
 
 from cluster import SPARELINE, SecuredCluster
 
-# What `spareline.launcher` reports, without the time that PyTorch takes to start.
+# What `spareline.process.launcher` reports, without the time that PyTorch takes to start.
 SCRIPT = r"""
 import signal
-from spareline import BadInputError, launcher
+from spareline import BadInputError
+from spareline.process import launcher
 
 launcher.report("warm")
 launcher.report({"warning": "a warning\x1b[2K"})

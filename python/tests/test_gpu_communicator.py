@@ -15,10 +15,10 @@ import torch.distributed as dist
 
 from cluster import PATIENCE_S
 from spareline._native import BadInputError, Peer
+from spareline.host.tcp_store import StoreServer
 from spareline.parallel import backends
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import Communicator, PeerLostError
-from spareline.tcp_store import StoreServer
 
 fakegpu = pytest.importorskip("fakegpu", reason="it runs under testing/fakegpu/run")
 

@@ -10,7 +10,8 @@ import torch
 
 import graphs_script
 from cluster import Cluster, lines
-from spareline import BadInputError, BatchId, cuda_graphs, torch_compat
+from spareline import BadInputError, BatchId
+from spareline.pytorch import cuda_graphs, torch_compat
 from spareline.training.graphed_update import watching_captures
 from stub_host import StubRun
 from test_gpu_faults import OPTIONS

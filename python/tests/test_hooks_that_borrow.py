@@ -6,7 +6,7 @@ import pytest
 import torch
 
 import spareline
-from spareline import launcher
+from spareline.process import launcher
 from spareline.state.state import State
 from test_repeated_work import climb, climber, run_of
 from trainer_faults import stopping_after, use_stub

@@ -16,7 +16,8 @@ import libraries_script
 import native_script
 import shared_context_script
 from cluster import PATIENCE_S, Cluster, Machines, children, is_running
-from spareline import BatchId, torch_compat
+from spareline import BatchId
+from spareline.pytorch import torch_compat
 from test_faults import assert_identical
 from test_gpu_faults import OPTIONS, logged
 from test_mesh import HERE, IS_FULL, follow_log

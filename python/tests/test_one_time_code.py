@@ -422,7 +422,7 @@ def test_it_is_refused_before_a_host_could_lack_its_value(tmp_path, kind, name, 
     setup, body, value, last_commit = REFUSED[name]
     commits, halts = [], []
     monkeypatch.setattr(LoopChecks, "after_commit", lambda *_: commits.append(1))
-    monkeypatch.setattr("spareline.launcher.halt_run", halts.append)
+    monkeypatch.setattr("spareline.process.launcher.halt_run", halts.append)
     with pytest.raises(BadInputError, match=f"`{value}` on this host only"):
         train(tmp_path, kind, setup, body)
     assert len(commits) == last_commit

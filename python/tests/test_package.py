@@ -65,7 +65,7 @@ def test_only_the_layouts_ask_for_a_dtensor():
     )
     found = []
     for file in ROOT.rglob("*.py"):
-        if file.relative_to(ROOT).parts[0] in ("layout", "torch_compat.py"):
+        if file.relative_to(ROOT).parts[0] == "layout" or file.name == "torch_compat.py":
             continue
         for node in ast.walk(ast.parse(file.read_text())):
             if isinstance(node, ast.Name | ast.Attribute | ast.Import | ast.ImportFrom):

@@ -20,6 +20,7 @@ from torch.distributed.tensor.placement_types import _StridedShard
 
 from spareline import BadInputError
 from spareline._native import Peer
+from spareline.host.tcp_store import StoreServer
 from spareline.layout import dtensor
 from spareline.layout.ranges import overlaps, shape_of
 from spareline.parallel import lockstep
@@ -31,7 +32,6 @@ from spareline.parallel.setup_record import _without_padding
 from spareline.parallel.topology import DataRank, Topology
 from spareline.parallel.waiter import Wait
 from spareline.state.model import Inventory, join_parts
-from spareline.tcp_store import StoreServer
 from spareline.training.metrics import Metrics, MetricsFormat
 
 
@@ -97,7 +97,7 @@ import torch.distributed as dist
 from spareline import timeouts
 from spareline._native import Peer
 from spareline.parallel.communicator import Backends, Communicator
-from spareline.tcp_store import StoreServer
+from spareline.host.tcp_store import StoreServer
 
 class WakesTheConnect:
     def __del__(self, sleep=time.sleep):
@@ -276,7 +276,7 @@ BATCH = """
 import torch, torch.distributed as dist
 from torch.distributed import batch_isend_irecv
 from unittest.mock import Mock
-from spareline import torch_compat
+from spareline.pytorch import torch_compat
 from spareline.parallel.process_group import GroupFactory
 handler = Mock(**{"call.return_value": torch_compat.finished_work([])})
 GroupFactory(handler).take_over()

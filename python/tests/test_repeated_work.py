@@ -14,9 +14,10 @@ from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
 
 import spareline
 from cluster import Cluster
-from spareline import launcher, signals
 from spareline.data.batch import derive_seed, seed_everything
-from spareline.flags import Flags
+from spareline.host import signals
+from spareline.process import launcher
+from spareline.source.flags import Flags
 from spareline.training import loop, step_hook
 from trainer_faults import use_stub
 

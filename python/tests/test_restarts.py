@@ -19,8 +19,9 @@ from torch.utils.data import DataLoader
 
 import spareline
 from cluster import PATIENCE_S, Cluster
-from spareline import job, launcher
 from spareline.data.loader import BatchLoader
+from spareline.process import launcher
+from spareline.source import job
 from test_launchers import Machines
 from trainer_faults import use_stub
 
@@ -75,7 +76,7 @@ def test_a_repair_of_the_code_after_the_loop_does_not_reopen_a_finished_run(clus
 
 
 def test_a_halt_lasts_until_the_script_has_changed(cluster: Cluster):
-    halt = "spareline.launcher.halt_run(spareline.errors.refusal('no', 'fix it'))"
+    halt = "spareline.process.launcher.halt_run(spareline.errors.refusal('no', 'fix it'))"
     script = write_script(cluster, at_step_3=halt)
     cluster.launch("--coordinators 1", script)
     cluster.finish(3)
@@ -248,12 +249,13 @@ def test_without_a_launcher_a_script_is_known_by_what_it_runs_or_refused(tmp_pat
     (tmp_path / "train.py").write_text(
         "import time, early\n"
         f"{edit if name in ('train', 'early') else ''}\n"
-        "import spareline.job, late\n"
+        "import spareline.source.job, late\n"
         f"{edit if name == 'late' else ''}\n"
-        "print(dict(spareline.job.describe()[1])['late'] == spareline.job._digest(b''))\n"
+        "digests = dict(spareline.source.job.describe()[1])\n"
+        "print(digests['late'] == spareline.source.job._digest(b''))\n"
         f"{edit if name == 'lazy' else ''}\n"
         "import lazy\n"
-        "spareline.job.note_warm()"
+        "spareline.source.job.note_warm()"
     )
     [(tmp_path / f"{it}.py").touch() for it in ("early", "late", "lazy")]
     end = subprocess.run([sys.executable, "train.py"], cwd=tmp_path, text=True, capture_output=True)
@@ -282,9 +284,9 @@ def test_an_edit_that_is_taken_back_does_not_live_on_in_pythons_cache(tmp_path):
 
 def test_a_script_that_nobody_has_written_is_not_refused_for_its_code(tmp_path):
     (tmp_path / "train.py").write_text(
-        "import spareline.job, other\n"
+        "import spareline.source.job, other\n"
         "NAN = 1e999 - 1e999\n"
-        "spareline.job.describe()\n"
+        "spareline.source.job.describe()\n"
         "other.__loader__.get_code(fullname='other')"
     )
     (tmp_path / "other.py").touch()
@@ -480,10 +482,10 @@ def test_a_script_is_known_by_its_modules_its_arguments_and_its_skipped_checks(t
         return subprocess.check_output(command, cwd=tmp_path, text=True)
 
     files = {
-        "train.py": "import os, early, spareline.job\n"
+        "train.py": "import os, early, spareline.source.job\n"
         "def evaluate(): import late\n"
         "spareline.skip_checks(*open('skipped').read().split())\n"
-        "print(spareline.job.describe()[1:])",
+        "print(spareline.source.job.describe()[1:])",
         "early.py": "",
         "late.py": "",
         "run.toml": "",
@@ -512,7 +514,7 @@ def test_edited_code_that_no_import_names_is_refused(tmp_path, load: str, is_lat
     (tmp_path / "parts/loss.py").write_text("SCALE = 1\n")
     (tmp_path / "train.py").write_text(f"""
 import os
-from spareline import job
+from spareline.source import job
 for edit in "", "", "SCALE = 22":
     open("parts/loss.py", "a").write(edit)
     if not os.fork():
@@ -533,7 +535,8 @@ def test_a_mount_that_hangs_beside_the_script_keeps_no_host_from_its_work(tmp_pa
     (tmp_path / "store").mkdir()
     (tmp_path / "train.py").write_text("""
 import os, threading
-from spareline import job, timeouts
+from spareline.source import job
+from spareline import timeouts
 
 def scandir(folder, real=os.scandir):
     if folder.name == "store":
@@ -565,7 +568,7 @@ def test_a_file_that_the_script_generates_is_no_edit(tmp_path, load: str, in_set
     (tmp_path / "train.py").write_text(f"""
 from importlib import reload
 from pathlib import Path
-from spareline import job
+from spareline.source import job
 
 def generate(length):
     Path("kernel.py").write_text("LENGTH = " + length)
@@ -587,7 +590,7 @@ def test_a_script_without_exec_gets_no_audit_hook(tmp_path):
     (tmp_path / "train.py").write_text("""
 import sys
 sys.addaudithook = print
-from spareline import job
+from spareline.source import job
 job.describe()
 """)
     done = run_as_launched(tmp_path)

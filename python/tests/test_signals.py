@@ -11,8 +11,8 @@ import torch
 
 from cluster import PATIENCE_S, Cluster
 from cluster.processes import family
-from spareline import signals
-from spareline.flags import Flags
+from spareline.host import signals
+from spareline.source.flags import Flags
 from spareline.state.state import State
 from spareline.training import step_hook
 from test_launchers import Machines, machines  # noqa: F401
@@ -118,7 +118,7 @@ def test_only_an_operators_stop_of_a_run_without_an_end_runs_the_code_after_the_
 
 STRUCK = """
 import os, signal
-from spareline import signals
+from spareline.host import signals
 
 class Host:
     def leave_on_sigterm(self, pipe, _):
@@ -145,7 +145,7 @@ def test_a_signal_that_comes_while_the_script_sets_its_handler_reaches_the_host(
 def test_a_finalizer_can_print_while_python_exits():
     script = """
 import os, sys
-from spareline import output
+from spareline.process import output
 output.outlive_reader()
 
 class Results:

@@ -20,13 +20,14 @@ import torch.distributed as dist
 
 import spareline
 from cluster import PATIENCE_S, SPARELINE, Cluster, SecuredCluster
-from spareline import _native, master_store
+from spareline import _native
 from spareline._native import Peer
-from spareline.connection import Connection, _confine_torch_distributed, host_file
+from spareline.host import master_store
+from spareline.host.connection import Connection, _confine_torch_distributed, host_file
+from spareline.host.tcp_store import StoreServer
 from spareline.parallel.backends import Backends, Gloo
 from spareline.parallel.connections import Connections
 from spareline.parallel.process_group import Subgroup
-from spareline.tcp_store import StoreServer
 
 
 @pytest.fixture
@@ -290,7 +291,7 @@ def test_a_run_on_one_machine_is_closed_to_strangers(cluster: Cluster, monkeypat
 def test_a_groups_own_collectives_listen_at_the_hosts_address(monkeypatch):
     monkeypatch.delenv("GLOO_SOCKET_IFNAME", raising=False)
     # Ranks wait for one another, so they cannot share this process's client of the store.
-    monkeypatch.setattr("spareline.tcp_store._key", lambda *_: (object(),))
+    monkeypatch.setattr("spareline.host.tcp_store._key", lambda *_: (object(),))
     server, before = StoreServer("127.0.0.9"), listeners(os.getpid())
     ranks = [Connections([Peer("127.0.0.9", server.port)] * 2, 1) for _ in range(2)]
     subgroups = [Subgroup("both", (0, 1), rank, Backends.named("gloo")) for rank in range(2)]

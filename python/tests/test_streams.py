@@ -259,7 +259,7 @@ def test_a_state_that_turns_out_wrong_or_damaged_is_not_relied_on():
 
 
 def test_the_launcher_hears_that_a_stream_will_seek_slowly(monkeypatch):
-    monkeypatch.setattr("spareline.launcher.report", (reports := []).append)
+    monkeypatch.setattr("spareline.process.launcher.report", (reports := []).append)
     Host(Stream(Counter), 3).train(3)
     assert not reports
     Host(Stream(lambda shard: count(shard.index, shard.count)), 3).train(3)

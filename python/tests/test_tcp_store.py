@@ -19,9 +19,9 @@ import torch
 import torch.distributed as dist
 
 from cluster import PATIENCE_S, SPARELINE
-from spareline import tcp_store
 from spareline._native import Peer, Roster
 from spareline.gradients.lane import Lanes
+from spareline.host import tcp_store
 from spareline.parallel import backends
 from spareline.parallel.backends import Backends
 from spareline.parallel.setup_record import Entry, Record

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 import spareline
-from spareline import torch_compat
+from spareline.pytorch import torch_compat
 
 PACKAGE = Path(spareline.__file__).parent
 PROJECT = Path(__file__).parents[2]

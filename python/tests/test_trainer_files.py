@@ -191,7 +191,7 @@ def test_a_run_that_goes_on_in_another_folder_leaves_the_first(stub, monkeypatch
     if way == "a copy":
         shutil.copytree(tmp_path / "first", tmp_path / "second")
     elif way == "a new command":
-        monkeypatch.setattr("spareline.job._command_line", ["second"])
+        monkeypatch.setattr("spareline.source.job._command_line", ["second"])
     else:
         start_from_store(monkeypatch, stub)
     fit("second", 2)
@@ -300,7 +300,7 @@ def test_a_new_command_keeps_the_folder_that_setup_names(stub, monkeypatch, tmp_
         lightning_script.fit(
             lightning(tmp_path, Keep(), max_epochs=2), lightning_script.Classifier()
         )
-    monkeypatch.setattr("spareline.job._command_line", ["second"])
+    monkeypatch.setattr("spareline.source.job._command_line", ["second"])
     lightning_script.fit(lightning(tmp_path, Keep(), max_epochs=2), lightning_script.Classifier())
     assert list(checkpoints(tmp_path / "saved")) == ["epoch=1-step=48.ckpt"]
 

@@ -21,7 +21,9 @@ SHARD = "spareline.init_process_group()"
 def build(monkeypatch, tmp_path):
     def build(source: str, groups: int = 2) -> None:
         monkeypatch.setenv("SPARELINE_GROUPS", str(groups))
-        monkeypatch.setattr("spareline.script.sources", lambda: {tmp_path / "train.py": source})
+        monkeypatch.setattr(
+            "spareline.source.script.sources", lambda: {tmp_path / "train.py": source}
+        )
         model = torch.nn.Linear(4, 2)
         spareline.Run(model, torch.optim.SGD(model.parameters()))
 
@@ -104,7 +106,7 @@ def test_a_sharded_script_may_compute_only_its_layout_from_it(monkeypatch, sourc
     refused = pytest.raises(BadInputError, match="which is 2 in each process")
     with monkeypatch.context() as patch, refused if is_refused else nullcontext():
         patch.setattr("spareline.parallel.replica_group.current", lambda: group)
-        patch.setattr("spareline.script.sources", lambda: {"train.py": source})
+        patch.setattr("spareline.source.script.sources", lambda: {"train.py": source})
         check_world_size()
 
 
@@ -115,7 +117,7 @@ def build_from_file(monkeypatch, tmp_path):
         monkeypatch.setenv("SPARELINE_GROUPS", "2")
         monkeypatch.syspath_prepend(tmp_path)
         import_module(file.stem)
-        monkeypatch.setattr("spareline.script.source_file", {file.stem: file}.get)
+        monkeypatch.setattr("spareline.source.script.source_file", {file.stem: file}.get)
         file.write_bytes(then or content)
         model = torch.nn.Linear(4, 2)
         spareline.Run(model, torch.optim.SGD(model.parameters()))

@@ -16,7 +16,7 @@ import spareline
 from cluster import Cluster, lines
 from reference import parts_of
 from spareline._native import Task
-from spareline.connection import host_name
+from spareline.host.connection import host_name
 from spareline.state.settings import SettingsHistory
 from spareline.training.loop import Loop
 from stub_host import StubRun

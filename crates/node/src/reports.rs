@@ -1,4 +1,4 @@
-//! Reports to the launcher from a host's Rust code. `spareline/launcher.py` writes the others.
+//! Reports to the launcher from a host's Rust code. Python's `launcher.py` writes the others.
 
 use std::{
     env,

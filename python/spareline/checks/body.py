@@ -14,7 +14,6 @@ from torch import nn
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
-from spareline import launcher, torch_compat
 from spareline._native import BadInputError, SparelineError
 from spareline.checks.first_batch import FirstPass
 from spareline.checks.kept_zeros import KeptZeros
@@ -29,6 +28,8 @@ from spareline.data.batch import BatchId
 from spareline.errors import RestartRequired, refusal
 from spareline.gradients.averaging import Gradients
 from spareline.heuristics import Check, host_locals, unless_unreadable
+from spareline.process import launcher
+from spareline.pytorch import torch_compat
 from spareline.state.attributes import Value, differences, is_progression
 from spareline.state.copies import Reach
 from spareline.state.model import Place

@@ -18,10 +18,10 @@ from torch.utils.data import DataLoader, Dataset
 from spareline import heuristics
 from spareline.checks.variables import MISSING, SCALARS, Mark, is_same
 from spareline.heuristics import unless_unreadable
-from spareline.script import is_scripts_own
+from spareline.pytorch.torch_compat import count_writes
+from spareline.source.script import is_scripts_own
 from spareline.state import digest
 from spareline.state.attributes import SET_BY_SAVING
-from spareline.torch_compat import count_writes
 
 _DEPTH = 6
 _ITEMS_MAX = 32

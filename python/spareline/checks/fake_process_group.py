@@ -15,8 +15,8 @@ from unittest.mock import patch
 import torch
 import torch.distributed as dist
 
-from spareline import torch_compat
 from spareline.parallel.process_group import METHODS, Flow, tensors_in
+from spareline.pytorch import torch_compat
 
 
 @contextmanager

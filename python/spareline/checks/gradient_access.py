@@ -9,7 +9,7 @@ import torch
 from torch import Tensor
 
 import spareline
-from spareline import torch_compat
+from spareline.pytorch import torch_compat
 
 _FSDP = f"{torch.__path__[0]}/distributed/fsdp/"
 #: This code hands no gradient to the script, and changes one only as autograd would.

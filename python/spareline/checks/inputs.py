@@ -24,10 +24,11 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from spareline import heuristics, job, script
+from spareline import heuristics
 from spareline.checks.variables import COLLECTIONS, SCALARS, Search
 from spareline.data.fingerprint import checksum
 from spareline.heuristics import Check
+from spareline.source import job, script
 
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib")
 # Of a value with more items in all, the first pass's gradient shows what the checks read.

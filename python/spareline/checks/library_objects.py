@@ -16,8 +16,8 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from spareline.checks.variables import COLLECTIONS, MISSING, SCALARS, Search
+from spareline.encoding.tensors import have_same_bytes
 from spareline.heuristics import unless_unreadable
-from spareline.tensors import have_same_bytes
 
 #: Anything larger is taken for data.
 _ITEMS_MAX, _DEPTH_MAX = 4096, 3

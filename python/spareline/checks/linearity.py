@@ -24,11 +24,11 @@ from torch.func import debug_unwrap
 
 from spareline.checks.probes import SAMPLED_ELEMENTS, Probes
 from spareline.checks.requests import Passes, PassRequest, Tests
+from spareline.encoding.tensors import spread
 from spareline.heuristics import Check
 from spareline.layout import local
+from spareline.pytorch.torch_compat import gradient_of
 from spareline.state.state import State
-from spareline.tensors import spread
-from spareline.torch_compat import gradient_of
 
 if TYPE_CHECKING:
     from spareline.parallel.sharding import Sharding

@@ -13,8 +13,8 @@ import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from spareline import script
 from spareline.heuristics import Check
+from spareline.source import script
 
 # What belongs to the machine may follow its number. Seeds are replaced or compared anyway.
 _OF_THE_MACHINE = re.compile(r"cuda|xpu|device|gpu|cpu|core|numa|affinity|port|sleep|seed", re.I)

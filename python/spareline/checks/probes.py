@@ -21,10 +21,10 @@ from spareline.checks.gradient_edits import EditWatch
 from spareline.checks.requests import Batch, Passes, PassRequest
 from spareline.checks.witness import Witness
 from spareline.data.batch import BatchId
+from spareline.encoding.tensors import spread
 from spareline.heuristics import Check
 from spareline.layout import local
 from spareline.state.state import State
-from spareline.tensors import spread
 
 #: Kernels that are not deterministic may change a gradient by this share of its norm.
 TOLERANCE = 0.03

@@ -12,11 +12,11 @@ from uuid import uuid4
 import numpy as np
 from torch import Tensor
 
-from spareline import torch_compat
 from spareline.checks.probes import TOLERANCE, Probes
 from spareline.checks.requests import Passes
 from spareline.checks.verdicts import Verdicts
 from spareline.data.fingerprint import checksum
+from spareline.pytorch import torch_compat
 from spareline.state.digest import of_text
 
 # With this many sums, a distance between two gradients is known to within a quarter.

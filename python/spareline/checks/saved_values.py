@@ -10,10 +10,10 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from spareline.checks.variables import COLLECTIONS, SCALARS, Variable
+from spareline.encoding.tensors import storage_address
 from spareline.heuristics import unless_unreadable
-from spareline.script import is_scripts_own
+from spareline.source.script import is_scripts_own
 from spareline.state.state import State
-from spareline.tensors import storage_address
 
 # Deep enough for a wrapper around a list of objects that it saves.
 _DEPTH = 4

@@ -13,11 +13,12 @@ from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
 
-from spareline import script, timeouts
+from spareline import timeouts
 from spareline.checks.witness import Witness
-from spareline.connection import host_file
 from spareline.errors import RestartRequired
 from spareline.heuristics import Check
+from spareline.host.connection import host_file
+from spareline.source import script
 from spareline.state.digest import is_one_bit
 from spareline.state.state import State
 

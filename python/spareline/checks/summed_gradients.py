@@ -13,10 +13,10 @@ from torch import Tensor, nn
 
 from spareline.checks.probes import SAMPLED_ELEMENTS, TOLERANCE, Probes
 from spareline.checks.requests import Passes
+from spareline.encoding.tensors import spread
 from spareline.heuristics import Check
 from spareline.layout import local
-from spareline.tensors import spread
-from spareline.torch_compat import fsdp_groups
+from spareline.pytorch.torch_compat import fsdp_groups
 
 if TYPE_CHECKING:
     from spareline.parallel.sharding import Sharding

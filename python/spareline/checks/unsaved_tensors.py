@@ -15,12 +15,13 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from spareline import _native, torch_compat
+from spareline import _native
+from spareline.encoding.tensors import spread, storage_address
 from spareline.heuristics import Check
 from spareline.layout import is_sharded, local
+from spareline.pytorch import torch_compat
 from spareline.state.model import is_excluded
 from spareline.state.state import State
-from spareline.tensors import spread, storage_address
 
 _SAMPLED_ELEMENTS = 16
 # Two changes within this many steps are training. A single change may be the loading of weights.

@@ -19,7 +19,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from spareline import heuristics, torch_compat
+from spareline import heuristics
 from spareline.checks import inputs
 from spareline.checks.first_batch import FirstPass
 from spareline.checks.flows import Flows, results_of
@@ -41,6 +41,7 @@ from spareline.checks.variables import (
     hook_tables,
     is_same,
 )
+from spareline.pytorch import torch_compat
 from spareline.state.state import State
 from spareline.state.tables import Tables
 

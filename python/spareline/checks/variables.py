@@ -32,7 +32,6 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from spareline import torch_compat
 from spareline.checks.syntax import (
     Loop,
     Names,
@@ -42,7 +41,8 @@ from spareline.checks.syntax import (
     written_in,
 )
 from spareline.heuristics import unless_unreadable
-from spareline.script import is_scripts_own
+from spareline.pytorch import torch_compat
+from spareline.source.script import is_scripts_own
 from spareline.state.attributes import OF_EVERY_MODULE
 from spareline.state.model import is_excluded
 

@@ -16,9 +16,10 @@ from unittest.mock import patch
 
 import torch
 
-from spareline import connection, heuristics, timeouts
+from spareline import heuristics, timeouts
 from spareline.checks.probes import Probes
 from spareline.checks.requests import Passes, Tests
+from spareline.host import connection
 from spareline.state.digest import of_text
 
 #: A process waits for other groups' checks for this many of its passes, and then runs them itself.

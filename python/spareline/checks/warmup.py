@@ -24,12 +24,12 @@ from spareline.checks.requests import Passes, Tests
 from spareline.checks.summed_gradients import check_ranks_average
 from spareline.checks.untouched import check_unchanged, check_untouched
 from spareline.checks.verdicts import Verdicts
-from spareline.connection import setting
 from spareline.data.batch import BatchId
 from spareline.data.fingerprint import checksum
 from spareline.data.loader import BatchFunction
 from spareline.data.source import Source
 from spareline.heuristics import Check, unless_unreadable
+from spareline.host.connection import setting
 from spareline.state.attributes import Value, differences
 from spareline.state.constants import is_host_local
 from spareline.state.digest import of_text

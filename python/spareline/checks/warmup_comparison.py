@@ -9,11 +9,11 @@ import torch.distributed as dist
 from torch import Tensor
 
 from spareline import timeouts
-from spareline.background import in_background
 from spareline.checks.local_rank import reads_local_rank
 from spareline.checks.probes import SAMPLED_ELEMENTS, TOLERANCE
 from spareline.checks.witness import Witness
 from spareline.heuristics import Check
+from spareline.process.background import in_background
 
 _KEY = "warm-up gradient"
 _CAUSE = (

@@ -9,8 +9,8 @@ from uuid import uuid4
 import torch.distributed as dist
 
 from spareline._native import Peer, Roster
-from spareline.background import in_background
-from spareline.tcp_store import store_of
+from spareline.host.tcp_store import store_of
+from spareline.process.background import in_background
 
 # The hosts of a lane compare their findings in the stores of its first hosts.
 _STORES = 2

@@ -18,12 +18,12 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.utils.module_tracker import ModuleTracker
 
-from spareline import torch_compat
 from spareline.checks.fake_process_group import fake_process_group
 from spareline.checks.probes import TOLERANCE, Probes
 from spareline.checks.requests import Batch, Passes, PassRequest, Tests
 from spareline.data.batch import BatchId
 from spareline.data.fingerprint import Leaf, fingerprint
+from spareline.encoding.tensors import spread, storage_address
 from spareline.heuristics import Check
 from spareline.layout import local
 from spareline.parallel.process_group import (
@@ -33,7 +33,7 @@ from spareline.parallel.process_group import (
     subgroup_of,
     tensors_in,
 )
-from spareline.tensors import spread, storage_address
+from spareline.pytorch import torch_compat
 
 if TYPE_CHECKING:
     from spareline.parallel.sharding import Sharding

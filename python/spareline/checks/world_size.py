@@ -15,9 +15,10 @@ from itertools import islice, pairwise
 
 import torch.distributed as dist
 
-from spareline import script, world
+from spareline import world
 from spareline.heuristics import Check
 from spareline.parallel import replica_group
+from spareline.source import script
 
 # What accelerate and the trainers call it.
 _OF_LIBRARIES = ("world_size", "num_processes")

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import cache
 
-from spareline import torch_compat
+from spareline.pytorch import torch_compat
 
 _log = logging.getLogger(__name__)
 

@@ -10,9 +10,9 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from spareline.encoding.tensors import memory
 from spareline.heuristics import unless_unreadable
 from spareline.layout import local
-from spareline.tensors import memory
 
 # Ends the search in a batch whose objects refer to one another.
 _DEPTH_MAX = 6

@@ -14,10 +14,10 @@ from typing import Any
 
 from spareline import timeouts
 from spareline._native import Peer
-from spareline.background import exiting, in_background
-from spareline.connection import Connection
 from spareline.data.packing import pack
-from spareline.tcp_store import HostValues, store_of
+from spareline.host.connection import Connection
+from spareline.host.tcp_store import HostValues, store_of
+from spareline.process.background import exiting, in_background
 
 # Keys in the lender's store.
 _WANTED, _REQUESTS, _ANSWER, _PIECE = "batch/wanted", "batch/requests", "batch/answer", "batch/{}"

@@ -22,10 +22,10 @@ import safetensors.torch
 import torch
 from torch import Tensor
 
-from spareline import tree
 from spareline.data.batch import Redealing, Sizes
 from spareline.data.sizes import SizeHistory
-from spareline.tensors import Memory
+from spareline.encoding import tree
+from spareline.encoding.tensors import Memory
 
 _FLOATS_MIN = 4096
 _GRADIENT_FLOATS_PER_FLOAT = 1000

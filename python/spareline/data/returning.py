@@ -9,9 +9,9 @@ from collections.abc import Callable
 from concurrent.futures import wait
 
 from spareline._native import Roster
-from spareline.background import exiting, in_background
 from spareline.data.resume_points import ResumePoints
-from spareline.tcp_store import HostValues, StoreServer, store_of
+from spareline.host.tcp_store import HostValues, StoreServer, store_of
+from spareline.process.background import exiting, in_background
 
 # A TCPStore takes values of up to 8 MiB. A group with a larger point waits in vain, and resyncs.
 _POINT_BYTES_MAX = 8_000_000

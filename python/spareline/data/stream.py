@@ -13,10 +13,10 @@ from typing import Any, NamedTuple
 
 from torch.utils.data import DataLoader, IterableDataset
 
-from spareline import torch_compat
 from spareline.data.batch import Sizes, derive_seed, made_distinct, seed_everything
 from spareline.data.fingerprint import checksum
 from spareline.errors import refusal
+from spareline.pytorch import torch_compat
 
 # These bound the search through a loader's objects, which may hold all of its samples.
 _OBJECTS_MAX = 20_000

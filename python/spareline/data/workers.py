@@ -14,9 +14,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from multiprocessing.process import BaseProcess
 
-from spareline import launcher, torch_compat
 from spareline._native import take_sigterm_only_from_parent
 from spareline.data.fork_lock import release_inherited_locks
+from spareline.process import launcher
+from spareline.pytorch import torch_compat
 
 _PR_SET_PDEATHSIG = 1
 

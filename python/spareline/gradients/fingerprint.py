@@ -11,9 +11,10 @@ from operator import attrgetter
 import torch
 from torch import Tensor
 
-from spareline import _native, torch_compat
+from spareline import _native
 from spareline.gradients.bucketing import Bucketing
 from spareline.gradients.gradient import Offer
+from spareline.pytorch import torch_compat
 from spareline.state import device_digest
 
 

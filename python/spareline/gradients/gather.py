@@ -11,13 +11,13 @@ import time
 
 from spareline import timeouts
 from spareline._native import Done, SumShare
-from spareline.background import exiting, in_background
+from spareline.encoding.tensors import as_memory, overwrite
 from spareline.gradients.lane import Lane
 from spareline.gradients.rounds import Host
 from spareline.gradients.stream import record_event, wait_for_device
 from spareline.gradients.sum_buffer import SumBuffer
 from spareline.parallel.communicator import PeerLostError
-from spareline.tensors import as_memory, overwrite
+from spareline.process.background import exiting, in_background
 
 # The copy of one window to host memory overlaps the all-reduce of the next.
 _WINDOW_BYTES = 64 << 20

@@ -11,12 +11,12 @@ from functools import partial
 
 from torch import Tensor
 
-from spareline import cuda_graphs, torch_compat
-from spareline.cuda_graphs import Capture, graphs
 from spareline.errors import refusal
 from spareline.layout import local, local_pieces
+from spareline.pytorch import cuda_graphs, torch_compat
+from spareline.pytorch.cuda_graphs import Capture, graphs
+from spareline.pytorch.torch_compat import gradient_of
 from spareline.state.buffers import Buffers
-from spareline.torch_compat import gradient_of
 
 
 class GraphedGradients:

@@ -19,14 +19,14 @@ import torch.distributed as dist
 from torch import Tensor
 
 from spareline._native import Peer, Roster, Tunnel
-from spareline.background import in_background
 from spareline.gradients import messages
 from spareline.gradients.mesh import Legacy, Mesh
 from spareline.gradients.schedule import Schedule
+from spareline.host.tcp_store import forget_departed, forget_store, store_of, tunnel_of
 from spareline.parallel.backends import Backends, with_split_sizes
 from spareline.parallel.communicator import PeerLostError
 from spareline.parallel.connections import identify
-from spareline.tcp_store import forget_departed, forget_store, store_of, tunnel_of
+from spareline.process.background import in_background
 
 # A name can be used only once, so a communicator that was started in advance is kept until its
 # generation has passed, even if the lane changes meanwhile.

@@ -17,13 +17,14 @@ from operator import add, attrgetter, lt, sub
 import torch
 from torch import Tensor
 
-from spareline import _native, torch_compat
-from spareline.cuda_graphs import graphs
+from spareline import _native
+from spareline.encoding.tensors import storage_of, to_device
 from spareline.gradients.schedule import Countdown
 from spareline.layout import local, local_piece, local_pieces
+from spareline.pytorch import torch_compat
+from spareline.pytorch.cuda_graphs import graphs
+from spareline.pytorch.torch_compat import count_writes, gradient_of
 from spareline.state import device_digest
-from spareline.tensors import storage_of, to_device
-from spareline.torch_compat import count_writes, gradient_of
 
 # Gradients that are not contiguous are copied for their checksums. This bounds the copies.
 _COPIED_BYTES_MAX = 64 << 20

@@ -25,13 +25,14 @@ from typing import Any, NamedTuple
 import torch
 import torch.distributed as dist
 
-from spareline import timeouts, torch_compat
+from spareline import timeouts
 from spareline._native import Peer
-from spareline.background import in_background
+from spareline.host.tcp_store import store_of
 from spareline.parallel.backends import Backend, Backends, Gloo, gather
 from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.waiter import Wait
-from spareline.tcp_store import store_of
+from spareline.process.background import in_background
+from spareline.pytorch import torch_compat
 
 # Up to this size, Gloo connects every pair as it starts.
 _EAGER_HOSTS_MAX = 16

@@ -12,8 +12,9 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from spareline import timeouts, torch_compat
+from spareline import timeouts
 from spareline.parallel.waiter import Wait
+from spareline.pytorch import torch_compat
 
 #: A block, and the backend's rank at the other end.
 _Blocks = list[tuple[Tensor, int]]

@@ -11,9 +11,9 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from spareline import torch_compat
 from spareline.gradients.bucketing import Bucketing
 from spareline.gradients.views import Views
+from spareline.pytorch import torch_compat
 
 
 class Norms:

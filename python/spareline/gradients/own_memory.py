@@ -14,7 +14,7 @@ from torch import Tensor, nn
 from torch.multiprocessing.reductions import StorageWeakRef
 from torch.utils.hooks import RemovableHandle
 
-from spareline.torch_compat import count_gradient_hooks, gradient_of
+from spareline.pytorch.torch_compat import count_gradient_hooks, gradient_of
 
 
 class OwnMemory:

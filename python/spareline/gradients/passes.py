@@ -17,14 +17,15 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from spareline import _native, torch_compat
+from spareline import _native
 from spareline._native import Allotment, Stage
+from spareline.encoding.tensors import to_device
 from spareline.gradients.bucketing import ROW_FLOATS, Bucketing, Slice
 from spareline.gradients.checksums import Checksums, of_words
 from spareline.gradients.fingerprint import fingerprint, sources_of
 from spareline.gradients.gradient import Offer
 from spareline.gradients.sum_buffer import SumBuffer
-from spareline.tensors import to_device
+from spareline.pytorch import torch_compat
 
 # A copy of this many in float64 still fits a large GPU's cache.
 _CONVERTED_FLOATS_MAX = 1 << 22

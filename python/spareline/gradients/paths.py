@@ -9,11 +9,11 @@ import torch
 
 from spareline import timeouts
 from spareline._native import Peer
-from spareline.background import in_background
 from spareline.gradients.lane import Lane
 from spareline.gradients.stream import SideStream, wait_for_device
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import PeerLostError
+from spareline.process.background import in_background
 
 # Large enough that NCCL sends it as it does a block of a bucket.
 _MESSAGE_FLOATS = 1 << 16

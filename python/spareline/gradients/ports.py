@@ -30,16 +30,16 @@ import torch.distributed as dist
 
 from spareline import timeouts
 from spareline._native import Peer, Roster
-from spareline.background import exiting, in_background
-from spareline.connection import Connection
 from spareline.gradients.lane import Lane
 from spareline.gradients.passes import Settings
 from spareline.gradients.paths import Paths
 from spareline.gradients.probe import Pair, all_pairs
 from spareline.gradients.stream import SideStream, wait_for_device
+from spareline.host.connection import Connection
+from spareline.host.tcp_store import forget_store, store_of
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import PeerLostError
-from spareline.tcp_store import forget_store, store_of
+from spareline.process.background import exiting, in_background
 
 # A rate is in bytes a second. This one stands for a path that was not measured.
 _UNKNOWN = -1.0

@@ -17,9 +17,8 @@ from typing import Protocol
 import numpy as np
 import torch
 
-from spareline import timeouts, torch_compat
+from spareline import timeouts
 from spareline._native import Done, Peer, Roster
-from spareline.background import exiting, in_background
 from spareline.errors import RestartRequired
 from spareline.gradients.gradient import Gradient, Offer
 from spareline.gradients.lane import Lane, Lanes
@@ -34,6 +33,8 @@ from spareline.gradients.stream import Worker
 from spareline.parallel.backends import Backends
 from spareline.parallel.communicator import PeerLostError
 from spareline.parallel.connections import identify
+from spareline.process.background import exiting, in_background
+from spareline.pytorch import torch_compat
 
 _POLL_S = 0.02
 # A new NCCL communicator gets this many times as long to connect as the slowest of the last few.

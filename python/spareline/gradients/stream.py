@@ -11,7 +11,7 @@ from typing import TypeAlias
 import torch
 from torch import Tensor
 
-from spareline.background import in_background
+from spareline.process.background import in_background
 
 #: `None` on a CPU, where all work is done when its call returns.
 Event: TypeAlias = "torch.cuda.Event | None"

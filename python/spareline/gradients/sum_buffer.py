@@ -23,11 +23,11 @@ import torch
 from torch import Tensor
 
 from spareline import _native
+from spareline.encoding.tensors import storage_address
 from spareline.gradients.bucketing import Bucketing
 from spareline.gradients.pinned import pinned_bytes
 from spareline.gradients.stream import Event, SideStream, Worker
 from spareline.gradients.views import Views
-from spareline.tensors import storage_address
 
 #: Takes the offset and the bytes of a range of the sum.
 Show = Callable[[int, np.ndarray], object]

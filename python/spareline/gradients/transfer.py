@@ -31,14 +31,14 @@ from torch import Tensor
 
 from spareline import timeouts
 from spareline._native import Allotment, Bytes
-from spareline.background import exiting, in_background
+from spareline.encoding.tensors import as_bytes, as_memory
 from spareline.gradients.lane import Lane, Sparse
 from spareline.gradients.rounds import Host
 from spareline.gradients.stream import record_event, wait_for_device
 from spareline.gradients.sum_buffer import SumBuffer
 from spareline.parallel.communicator import PeerLostError
+from spareline.process.background import exiting, in_background
 from spareline.state.state import State
-from spareline.tensors import as_bytes, as_memory
 
 #: Gloo uses the same links as a resync in chunks, for which no step waits. So there it only costs.
 TRANSFER_BACKENDS = {"nccl"}

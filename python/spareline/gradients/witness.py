@@ -12,12 +12,12 @@ import torch
 
 from spareline import timeouts
 from spareline._native import Peer
-from spareline.background import exiting, in_background
-from spareline.connection import Connection
 from spareline.gradients.paths import Paths
 from spareline.gradients.stream import SideStream
+from spareline.host.connection import Connection
+from spareline.host.tcp_store import store_of
 from spareline.parallel.backends import Backends
-from spareline.tcp_store import store_of
+from spareline.process.background import exiting, in_background
 
 # Keys in the witness's store.
 _SERVES, _REQUESTS = "witness/serves", "witness/requests"

@@ -7,7 +7,7 @@ import safetensors.torch
 import torch
 from torch import Tensor
 
-from spareline import tree
+from spareline.encoding import tree
 
 
 def fingerprint(values: object) -> str:

@@ -15,7 +15,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.overrides import TorchFunctionMode
 
-from spareline import Run, job
+from spareline import Run
 from spareline.checks.unsaved_variables import _is_time
 from spareline.data.batch import seed_everything
 from spareline.data.microbatches import _pause_generators
@@ -24,6 +24,7 @@ from spareline.heuristics import Check, host_locals
 from spareline.integrations.hooks import HookChecks, is_short_list, names_in
 from spareline.integrations.records import Records
 from spareline.integrations.start import Start
+from spareline.source import job
 from spareline.state.model import _TRAINABLE
 
 # A hook that reads one of these, like one that reads the weights, finds other values if it is late.

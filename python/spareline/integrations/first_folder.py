@@ -11,10 +11,10 @@ import zlib
 from contextlib import suppress
 from pathlib import Path
 
-from spareline import job
 from spareline._native import SparelineError, read_note, write_note
-from spareline.connection import required
+from spareline.host.connection import required
 from spareline.integrations.files import replace
+from spareline.source import job
 
 # A bucket that is down holds up each try for some seconds.
 _RETRY_S = 60

@@ -11,12 +11,12 @@ from weakref import ref
 
 from torch import nn
 
-from spareline import torch_compat
 from spareline._native import BadInputError, Bytes, Origin, SparelineError
-from spareline.connection import host_folder
 from spareline.errors import refusal
+from spareline.host.connection import host_folder
 from spareline.integrations.files import replace
 from spareline.parallel import replica_group
+from spareline.pytorch import torch_compat
 from spareline.state.attributes import differences
 from spareline.state.digest import of_tensors
 from spareline.state.inheritance import Heir, Inheritance

@@ -43,7 +43,8 @@ import fsspec
 import torch
 import torch.distributed as dist
 
-from spareline import Run, tree
+from spareline import Run
+from spareline.encoding import tree
 from spareline.errors import ExitReason, RunExit, refusal
 from spareline.integrations import ranks
 from spareline.integrations.branch import Branch

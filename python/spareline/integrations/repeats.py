@@ -13,8 +13,8 @@ from torch.utils.weak import WeakIdRef
 
 from spareline import Run
 from spareline.integrations.hooks import names_in
+from spareline.pytorch.torch_compat import count_all_writes
 from spareline.state.attributes import OF_EVERY_MODULE
-from spareline.torch_compat import count_all_writes
 
 _START_HOOKS = ("setup", "on_fit_start", "on_train_start", "on_train_begin")
 _RANKS = {"is_global_zero", "global_rank", "rank_zero_only"}

@@ -21,15 +21,15 @@ from typing import Any
 
 from torch import nn
 
-from spareline import job
 from spareline._native import BadInputError, Origin
-from spareline.connection import host_name, setting
-from spareline.environment import set_variables
+from spareline.host.connection import host_name, setting
 from spareline.integrations.files import replace, sync
 from spareline.integrations.first_folder import common_places
 from spareline.integrations.first_weights import first_weights
 from spareline.integrations.hooks import replaced
 from spareline.parallel import replica_group
+from spareline.process.environment import set_variables
+from spareline.source import job
 
 _FIRST_SLOT = "g0r0"
 _LENDING = "first-weights"

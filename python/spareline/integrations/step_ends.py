@@ -20,7 +20,7 @@ import torch
 from torch import Tensor, nn
 
 from spareline.integrations.hooks import is_machinery, names_in, runs_at_commit, scripts_hooks
-from spareline.script import is_scripts_own
+from spareline.source.script import is_scripts_own
 from spareline.state.attributes import OF_EVERY_MODULE
 
 # Each step copies this many of the owners' containers, and this many items of each.

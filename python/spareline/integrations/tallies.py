@@ -17,7 +17,7 @@ import numpy as np
 from torch import Tensor, nn
 
 from spareline.integrations.hooks import names_in, scripts_hooks
-from spareline.torch_compat import count_all_writes
+from spareline.pytorch.torch_compat import count_all_writes
 
 # Each pass copies the counts.
 _ELEMENTS_MAX = 1 << 20

@@ -19,9 +19,9 @@ from spareline.layout.part import Part
 from spareline.layout.ranges import Region, whole
 
 # The elements that this process holds. Each step asks this of every tensor, so it takes no lookup.
-from spareline.torch_compat import detached_local_tensor as local
-from spareline.torch_compat import local_tensor as local_piece
-from spareline.torch_compat import local_tensors as local_pieces
+from spareline.pytorch.torch_compat import detached_local_tensor as local
+from spareline.pytorch.torch_compat import local_tensor as local_piece
+from spareline.pytorch.torch_compat import local_tensors as local_pieces
 
 __all__ = [
     "Layout",

@@ -7,10 +7,10 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.layout.form import Layout
 from spareline.layout.ranges import Ranges, Region, shape_of, whole
+from spareline.pytorch import torch_compat
 
 
 class DTensorLayout(Layout):

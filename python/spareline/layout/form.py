@@ -6,9 +6,9 @@ from abc import ABC, abstractmethod
 import torch
 from torch import Tensor
 
-from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.layout.ranges import Region
+from spareline.pytorch import torch_compat
 
 #: The attribute of a tensor that has its declared layout.
 DECLARED = "spareline_layout"

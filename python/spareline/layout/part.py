@@ -6,10 +6,10 @@ from math import prod
 
 from torch import Tensor
 
-from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.layout.form import Layout
 from spareline.layout.ranges import Region, shape_of, whole
+from spareline.pytorch import torch_compat
 
 
 class Part(Layout):

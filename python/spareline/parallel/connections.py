@@ -10,9 +10,9 @@ from hashlib import blake2b
 import torch
 
 from spareline._native import Peer
-from spareline.background import in_background
 from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.process_group import Subgroup
+from spareline.process.background import in_background
 
 
 def identify(peers: Sequence[Peer]) -> str:

@@ -21,9 +21,9 @@ from typing import TypeAlias, TypeVar
 
 import torch
 
-from spareline import torch_compat
 from spareline._native import Host
-from spareline.background import exiting, in_background
+from spareline.process.background import exiting, in_background
+from spareline.pytorch import torch_compat
 
 _POLL_S = 0.01
 

@@ -3,12 +3,12 @@
 import sys
 from typing import Literal, get_args
 
-from spareline import torch_compat
-from spareline.connection import setting
 from spareline.errors import refusal
+from spareline.host.connection import setting
 from spareline.parallel import replica_group
 from spareline.parallel.native_group import NativeGroup
 from spareline.parallel.replica_group import ReplicaGroup
+from spareline.pytorch import torch_compat
 
 ProcessGroups = Literal["proxy", "native"]
 

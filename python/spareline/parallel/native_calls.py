@@ -15,9 +15,7 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
-from spareline import cuda_graphs, torch_compat
 from spareline._native import Host
-from spareline.cuda_graphs import Capture, graphs
 from spareline.heuristics import Check
 from spareline.parallel.backends import Backends
 from spareline.parallel.native_waits import Mark, NativeWaits
@@ -31,6 +29,8 @@ from spareline.parallel.process_group import (
     tensors_in,
 )
 from spareline.parallel.router import Router
+from spareline.pytorch import cuda_graphs, torch_compat
+from spareline.pytorch.cuda_graphs import Capture, graphs
 
 _HOOK_ID = 0x5BA7E11E
 _FLOWS = {name.strip("_").upper(): flow for name, flow in METHODS.items()}

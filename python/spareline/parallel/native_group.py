@@ -20,15 +20,17 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
-from spareline import launcher, timeouts, torch_compat
+from spareline import timeouts
 from spareline._native import GroupMembers, Task
-from spareline.connection import Connection
-from spareline.environment import set_variables
 from spareline.errors import GroupBroken, refusal
+from spareline.host.connection import Connection
+from spareline.host.tcp_store import store_of
 from spareline.parallel.backends import Backends, Gloo, is_network_error
 from spareline.parallel.native_calls import NativeCalls
 from spareline.parallel.replica_group import ReplicaGroup
-from spareline.tcp_store import store_of
+from spareline.process import launcher
+from spareline.process.environment import set_variables
+from spareline.pytorch import torch_compat
 
 _LOST_RANK = "its group has lost a rank"
 

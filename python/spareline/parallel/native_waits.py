@@ -16,10 +16,10 @@ from weakref import WeakSet
 import torch
 import torch.distributed as dist
 
-from spareline import torch_compat
 from spareline._native import Host
-from spareline.background import exiting, in_background
 from spareline.parallel.unseen_waits import UnseenWaits
+from spareline.process.background import exiting, in_background
+from spareline.pytorch import torch_compat
 
 _POLL_S = 0.01
 

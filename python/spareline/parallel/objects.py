@@ -12,10 +12,10 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from spareline import torch_compat
 from spareline.parallel.process_group import subgroup_of
 from spareline.parallel.replica_group import ReplicaGroup
 from spareline.parallel.setup_record import OBJECT_HEADER_BYTES
+from spareline.pytorch import torch_compat
 
 # The MAC and the object's length come first, because the check of collectives inflates the size
 # that PyTorch exchanges.

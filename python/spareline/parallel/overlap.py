@@ -15,7 +15,7 @@ from types import FrameType
 import torch
 from torch import nn
 
-from spareline import torch_compat
+from spareline.pytorch import torch_compat
 
 _TORCH = torch.__path__[0]
 _OPTIMIZERS = f"{_TORCH}/optim/"

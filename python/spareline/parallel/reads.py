@@ -17,7 +17,7 @@ import torch.distributed as dist
 from torch import Tensor
 
 import spareline
-from spareline import torch_compat
+from spareline.pytorch import torch_compat
 
 _PACKAGE = f"{spareline.__path__[0]}/"
 _TRAINERS = f"{_PACKAGE}integrations/"

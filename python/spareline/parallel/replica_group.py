@@ -15,11 +15,11 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from spareline import launcher, timeouts
+from spareline import timeouts
 from spareline._native import GroupMembers, Task, has_caught_sigterm
-from spareline.background import in_background
-from spareline.connection import Connection
 from spareline.errors import GroupBroken, RestartRequired, refusal
+from spareline.host.connection import Connection
+from spareline.host.tcp_store import store_of
 from spareline.parallel import lockstep
 from spareline.parallel.as_json import gather_as_json
 from spareline.parallel.backends import Backends
@@ -27,7 +27,8 @@ from spareline.parallel.connections import identify
 from spareline.parallel.process_group import Call, GroupFactory, ProxyGroup, Subgroup
 from spareline.parallel.router import Router
 from spareline.parallel.setup import GroupSetup, session_to_keep
-from spareline.tcp_store import store_of
+from spareline.process import launcher
+from spareline.process.background import in_background
 
 _AGREED_VALUES_MAX = 4
 

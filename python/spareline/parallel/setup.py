@@ -24,15 +24,16 @@ from typing import Any, NoReturn, Protocol, TypeVar
 
 import torch.distributed as dist
 
-from spareline import timeouts, torch_compat
+from spareline import timeouts
 from spareline._native import Assignment, Host, Peer
-from spareline.background import exiting, in_background
 from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit
+from spareline.host.tcp_store import HostValues, store_of
 from spareline.parallel.connections import identify
 from spareline.parallel.process_group import Call, Flow, GuardedWork, Subgroup
 from spareline.parallel.router import Router
 from spareline.parallel.setup_record import Entry, Record, Signer, record_holders
-from spareline.tcp_store import HostValues, store_of
+from spareline.process.background import exiting, in_background
+from spareline.pytorch import torch_compat
 
 T = TypeVar("T")
 

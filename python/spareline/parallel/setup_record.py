@@ -22,9 +22,9 @@ import torch
 import torch.distributed as dist
 from torch import Tensor, nn
 
+from spareline.encoding.tensors import Memory, memory, overwrite
+from spareline.host.tcp_store import HostValues
 from spareline.parallel.process_group import Call, tensors_in
-from spareline.tcp_store import HostValues
-from spareline.tensors import Memory, memory, overwrite
 
 #: What `objects` puts before each object.
 OBJECT_HEADER_BYTES = 40

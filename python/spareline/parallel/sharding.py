@@ -22,9 +22,7 @@ from spareline.parallel.connections import identify
 from spareline.parallel.replica_group import ReplicaGroup
 from spareline.parallel.tokens import token_places
 from spareline.parallel.topology import DataParallel, Topology
-from spareline.state.extras import entry_path
-from spareline.state.state import State, check_trained
-from spareline.torch_compat import (
+from spareline.pytorch.torch_compat import (
     FsdpSettings,
     FsdpWeights,
     Pipelines,
@@ -36,6 +34,8 @@ from spareline.torch_compat import (
     have_own_placements,
     reset_fsdp,
 )
+from spareline.state.extras import entry_path
+from spareline.state.state import State, check_trained
 
 _WARMUP_ATTEMPTS_MAX = 2
 _UPDATE_BEGINS, _UPDATE_ENDS = -2, -3

@@ -16,14 +16,14 @@ from torch import nn
 from torch.distributed.device_mesh import DeviceMesh
 from torch.utils.data import DistributedSampler
 
-from spareline import torch_compat
+from spareline.encoding.tensors import spread, storage_of
 from spareline.errors import refusal
 from spareline.heuristics import Check, unless_unreadable
 from spareline.layout import Part, Region, layout_of, local, region_of, whole_shape
 from spareline.parallel.process_group import STATISTICS_MAX, Call, Flow, subgroup_of
+from spareline.pytorch import torch_compat
+from spareline.pytorch.torch_compat import FsdpGroup, fsdp_groups, fsdp_modules, fsdp_phases
 from spareline.state import digest
-from spareline.tensors import spread, storage_of
-from spareline.torch_compat import FsdpGroup, fsdp_groups, fsdp_modules, fsdp_phases
 
 #: The data-parallel dimensions of the script's mesh, their process group, or `(rank, size)`.
 DataParallel: TypeAlias = DeviceMesh | dist.ProcessGroup | tuple[int, int]

@@ -15,7 +15,7 @@ import torch.distributed as dist
 
 from spareline.errors import refusal
 from spareline.parallel.router import Router
-from spareline.torch_compat import FsdpWeights, all_fsdp_weights
+from spareline.pytorch.torch_compat import FsdpWeights, all_fsdp_weights
 
 _FINISHED = 2**62
 

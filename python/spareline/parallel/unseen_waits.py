@@ -10,7 +10,7 @@ import time
 
 import torch
 
-from spareline.cuda_graphs import graphs
+from spareline.pytorch.cuda_graphs import graphs
 
 # A GPU that is merely slow must not seem to wait. Few passes go this long without a collective.
 _STANDSTILL_S = 1.0

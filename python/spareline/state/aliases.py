@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 from torch import Tensor, UntypedStorage, nn
 
+from spareline.encoding.tensors import have_same_bytes
 from spareline.layout import is_sharded, local, local_piece, local_pieces
-from spareline.tensors import have_same_bytes
 
 #: The name of a set of tensors that overlap, and this one's offset and strides in their memory.
 #: That is the name of one of them. If it has no alias of its own, it is dense and comes first.

@@ -8,11 +8,11 @@ from typing import NamedTuple
 import torch
 from torch import Tensor, nn
 
-from spareline import torch_compat
+from spareline.encoding.tensors import as_bytes, have_same_bytes, with_strides
 from spareline.errors import refusal
 from spareline.layout import layout_of, local, local_piece
+from spareline.pytorch import torch_compat
 from spareline.state.model import Inventory, Place
-from spareline.tensors import as_bytes, have_same_bytes, with_strides
 
 #: Begins the name of an unsaved tensor that has become a buffer, because a pass changes it.
 FOUND = "spareline.buffers."

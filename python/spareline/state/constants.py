@@ -6,14 +6,14 @@ from typing import TypeGuard, cast
 import torch
 from torch import Tensor, nn
 
-from spareline import torch_compat
+from spareline.encoding.tensors import DTYPE_NAMES, storage_address
 from spareline.errors import refusal
 from spareline.heuristics import host_locals, unless_unreadable
 from spareline.layout import is_sharded
+from spareline.pytorch import torch_compat
+from spareline.pytorch.torch_compat import count_writes
 from spareline.state import digest
 from spareline.state.model import Inventory, Place
-from spareline.tensors import DTYPE_NAMES, storage_address
-from spareline.torch_compat import count_writes
 
 _SMALL_ELEMENTS_MAX = 8
 # Lightning's manual leaves this tensor uninitialized.

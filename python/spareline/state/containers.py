@@ -20,8 +20,8 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
+from spareline.encoding.tensors import have_same_bytes
 from spareline.layout import local
-from spareline.tensors import have_same_bytes
 
 
 class Containers:

@@ -14,13 +14,14 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from spareline import _native, tree
+from spareline import _native
+from spareline.encoding import tree
+from spareline.encoding.tensors import storage_address
 from spareline.heuristics import Check, unless_unreadable
 from spareline.layout import Region, is_sharded, local, region_of, whole, whole_shape
 from spareline.state import optimizer_entries
 from spareline.state.model import is_excluded, plain_name
 from spareline.state.state import State
-from spareline.tensors import storage_address
 
 # Most tensors of one shape already differ in so many elements.
 _FIRST_ELEMENTS = 16

@@ -11,7 +11,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from spareline import torch_compat
+from spareline.pytorch import torch_compat
 
 #: The weight of the first word, and the words: int8, int16 or int32.
 Run = tuple[int, Tensor]

@@ -12,7 +12,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from spareline import torch_compat
+from spareline.pytorch import torch_compat
 from spareline.state.buffers import FOUND
 from spareline.state.model import Place
 from spareline.state.state import State

@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from spareline import tree
+from spareline.encoding import tree
 from spareline.errors import refusal
 
 #: Follows an entry's path in the name of its note.

@@ -6,12 +6,12 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from spareline import torch_compat
+from spareline.encoding.tree import check_savable
 from spareline.errors import refusal
 from spareline.layout import is_sharded, region_of, whole_shape
+from spareline.pytorch import torch_compat
 from spareline.state import digest
 from spareline.state.optimizers import named_wrapped
-from spareline.tree import check_savable
 
 _PART = "_model_part_"
 _EXCLUDED = "_spareline_excluded"

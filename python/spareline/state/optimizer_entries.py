@@ -12,9 +12,9 @@ from typing import Any
 import numpy as np
 from torch import Tensor
 
-from spareline import torch_compat
 from spareline.errors import OR_WEIGHTS_ONLY, refusal
 from spareline.layout import Region, is_sharded, layout_of, local_piece, region_of
+from spareline.pytorch import torch_compat
 from spareline.state.digest import of_text
 
 _SUBCLASS = "spareline_subclass"

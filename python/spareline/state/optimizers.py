@@ -10,13 +10,13 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from spareline import torch_compat
+from spareline.encoding.tensors import DTYPE_NAMES, storage_address
 from spareline.errors import refusal
 from spareline.heuristics import host_locals
 from spareline.layout import is_sharded, local_piece
-from spareline.script import is_scripts_own
+from spareline.pytorch import torch_compat
+from spareline.source.script import is_scripts_own
 from spareline.state import digest
-from spareline.tensors import DTYPE_NAMES, storage_address
 
 _SAVED_ATTRIBUTES = ("state", "param_groups", "defaults")
 

@@ -10,10 +10,7 @@ import torch
 from torch import Tensor
 
 from spareline import _native
-from spareline.errors import refusal
-from spareline.layout import Region, is_sharded, local, local_piece, region_of, whole, whole_shape
-from spareline.state import digest, enums
-from spareline.tensors import (
+from spareline.encoding.tensors import (
     DTYPE_NAMES,
     DTYPES,
     Memory,
@@ -23,6 +20,9 @@ from spareline.tensors import (
     overwrite,
     with_strides,
 )
+from spareline.errors import refusal
+from spareline.layout import Region, is_sharded, local, local_piece, region_of, whole, whole_shape
+from spareline.state import digest, enums
 
 # Where each piece of a sharded tensor belongs. `spareline checkpoint export` reads this too.
 _PIECES = "spareline.pieces"

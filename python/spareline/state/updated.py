@@ -8,10 +8,10 @@ import torch
 from torch import Tensor
 
 from spareline.heuristics import unless_unreadable
+from spareline.pytorch.torch_compat import count_writes
 from spareline.state import digest
 from spareline.state.constants import Constants, can_be_state, is_host_local
 from spareline.state.shard import Content, Shard
-from spareline.torch_compat import count_writes
 
 _PREFIX = "spareline.model.updated."
 # For each of them, whether it is on the CPU.

@@ -17,9 +17,9 @@ from dis import opname
 from types import FrameType
 from typing import Any
 
-from spareline import launcher
 from spareline.checks.syntax import Loop, find_loop
 from spareline.errors import refusal
+from spareline.process import launcher
 
 
 class Batches:

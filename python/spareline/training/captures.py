@@ -8,7 +8,7 @@ from typing import Any
 
 from spareline.checks.requests import Passes
 from spareline.checks.warmup import WarmupChecks
-from spareline.cuda_graphs import graphs
+from spareline.pytorch.cuda_graphs import graphs
 
 # Trainers run up to three passes before they capture.
 _PASSES_MAX = 5

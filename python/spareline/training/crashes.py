@@ -5,9 +5,9 @@ from collections.abc import Callable
 
 import torch
 
-from spareline import launcher
 from spareline._native import has_caught_sigterm
 from spareline.data.batch import BatchId
+from spareline.process import launcher
 from spareline.training.position import Position
 from spareline.training.trainer import Trainer
 

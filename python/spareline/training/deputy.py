@@ -9,8 +9,8 @@ import logging
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
-from spareline import launcher
 from spareline._native import Task
+from spareline.process import launcher
 from spareline.training.follow_up import FollowUp
 from spareline.training.link import Link
 from spareline.training.trainer import Trainer

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 
-from spareline.connection import await_sum
+from spareline.host.connection import await_sum
 from spareline.training.crashes import Crashes
 from spareline.training.follow_up import FollowUp
 from spareline.training.link import Link

@@ -11,11 +11,11 @@ from dataclasses import replace
 from typing import Any
 
 from spareline._native import SparelineError, Task
-from spareline.connection import host_folder
 from spareline.data.batch import BatchId
 from spareline.data.loader import BatchFunction
 from spareline.data.private import copy_of
 from spareline.data.timeout import LoaderTimeout, time_limit
+from spareline.host.connection import host_folder
 from spareline.training.feed import Feed
 from spareline.training.link import Link
 from spareline.training.position import Pass, Position

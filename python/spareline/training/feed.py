@@ -10,7 +10,7 @@ from typing import Any
 from torch import Tensor, nn
 from torch.utils.data import DataLoader, IterableDataset
 
-from spareline import job, launcher, world
+from spareline import world
 from spareline._native import Done, SparelineError, Task
 from spareline.checks.data_values import DataSearch, DataWatch
 from spareline.data import lending, outage, resume_points, returning
@@ -31,6 +31,8 @@ from spareline.data.stream import Stream
 from spareline.data.stream_source import StreamSource
 from spareline.data.timeout import LoaderTimeout, time_limit
 from spareline.errors import refusal
+from spareline.process import launcher
+from spareline.source import job
 from spareline.training import from_store
 from spareline.training.crashes import report_bad_batch
 from spareline.training.link import Link

@@ -3,7 +3,7 @@
 import torch
 from torch import Tensor
 
-from spareline.tensors import to_device
+from spareline.encoding.tensors import to_device
 from spareline.training.metrics import Metrics, MetricsFormat
 
 

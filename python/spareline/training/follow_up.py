@@ -11,9 +11,9 @@ from contextlib import suppress
 
 import torch
 
-from spareline import launcher
 from spareline._native import Host, Task, has_caught_sigterm
 from spareline.errors import GroupBroken
+from spareline.process import launcher
 from spareline.training.trainer import Trainer
 
 #: A new main process may have to open its loggers, perhaps only at its first logging interval. So

@@ -12,11 +12,11 @@ from functools import partial
 from torch import Tensor
 from torch.optim import Optimizer
 
-from spareline.cuda_graphs import Capture, graphs
+from spareline.encoding.tensors import with_own_storage
 from spareline.errors import refusal
 from spareline.layout import local, local_piece
-from spareline.tensors import with_own_storage
-from spareline.torch_compat import gradient_of
+from spareline.pytorch.cuda_graphs import Capture, graphs
+from spareline.pytorch.torch_compat import gradient_of
 
 _GRAD = "grad"
 

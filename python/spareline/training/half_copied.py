@@ -13,9 +13,9 @@ from typing import Any
 from torch import Tensor, strided
 from torch.overrides import TorchFunctionMode
 
+from spareline.encoding.tensors import storage_address
 from spareline.layout import local
 from spareline.parallel.process_group import tensors_in
-from spareline.tensors import storage_address
 
 Callback = Callable[..., Any]
 

@@ -9,15 +9,17 @@ from typing import NamedTuple
 import torch
 import torch.distributed as dist
 
-from spareline import launcher, timeouts, torch_compat
+from spareline import timeouts
 from spareline._native import Task
-from spareline.connection import Connection
-from spareline.environment import set_variables
 from spareline.errors import ExitReason, RestartRequired, RunExit, refusal
 from spareline.gradients import ports, witness
+from spareline.host.connection import Connection
 from spareline.parallel import objects, replica_group
 from spareline.parallel.backends import Backends
 from spareline.parallel.kinds import ProcessGroups, kind_of_group
+from spareline.process import launcher
+from spareline.process.environment import set_variables
+from spareline.pytorch import torch_compat
 from spareline.training.rendezvous_watch import SetupWatch
 
 

@@ -10,13 +10,14 @@ from typing import Literal
 
 import torch
 
-from spareline import job, signals
 from spareline._native import Host, Task
-from spareline.connection import Connection
 from spareline.data import lending
 from spareline.data.source import Source
 from spareline.data.stream_source import StreamSource
 from spareline.gradients import ports, witness
+from spareline.host import signals
+from spareline.host.connection import Connection
+from spareline.source import job
 from spareline.state.model import facts
 from spareline.state.settings import Facts
 from spareline.training.position import Position

@@ -25,11 +25,12 @@ from typing import Any
 
 import torch
 
-from spareline import launcher, signals
 from spareline._native import Done, SparelineError, Task, has_caught_sigterm
 from spareline.checks.observer import Observer
-from spareline.connection import ask_to_finish
 from spareline.errors import ExitReason, GroupBroken, RunExit, refusal
+from spareline.host import signals
+from spareline.host.connection import ask_to_finish
+from spareline.process import launcher
 from spareline.training.check_time import CheckTime
 from spareline.training.crashes import Crashes, report_bad_batch
 from spareline.training.deputy import Deputy

@@ -13,9 +13,9 @@ import torch
 from torch import Tensor
 
 from spareline import world
+from spareline.encoding.tensors import to_device
 from spareline.errors import refusal
 from spareline.layout import layout_of
-from spareline.tensors import to_device
 
 
 @dataclass(frozen=True)

@@ -17,9 +17,9 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor
 
+from spareline.encoding.tensors import to_device
 from spareline.errors import refusal
 from spareline.layout import layout_of
-from spareline.tensors import to_device
 from spareline.training import maxima
 from spareline.training.maxima import MaximaFormat, Maximum
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import torch
 from torch import nn
 
-from spareline import torch_compat
+from spareline.pytorch import torch_compat
 
 _IS_TRAINING = attrgetter("training")
 

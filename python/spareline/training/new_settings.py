@@ -16,9 +16,10 @@ from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LambdaLR
 
-from spareline import torch_compat, tree
+from spareline.encoding import tree
 from spareline.errors import refusal
 from spareline.heuristics import Check, unless_unreadable
+from spareline.pytorch import torch_compat
 from spareline.state import digest
 from spareline.state.extras import entry_path
 from spareline.state.schedules import Seekable, has_state, leaving_no_trace

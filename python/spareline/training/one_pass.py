@@ -13,10 +13,11 @@ import torch
 from torch import Tensor, optim
 from torch.optim import Optimizer
 
-from spareline import _native, torch_compat
+from spareline import _native
+from spareline.encoding.tensors import memory
 from spareline.layout import local
+from spareline.pytorch import torch_compat
 from spareline.state.digest import key_and_word_bytes
-from spareline.tensors import memory
 
 _ENTRIES = "exp_avg", "exp_avg_sq", "step"
 # PyTorch's kernels may round otherwise at the end of a tensor, and of each thread's share of it.

@@ -5,10 +5,10 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from spareline import launcher
 from spareline._native import Task
 from spareline.data.batch import BatchId
 from spareline.errors import ExitReason, RunExit, refusal
+from spareline.process import launcher
 
 
 class Pass(NamedTuple):

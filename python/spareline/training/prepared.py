@@ -23,8 +23,9 @@ import torch
 from torch import Tensor, nn, optim
 from torch.optim import Optimizer
 
-from spareline import _native, torch_compat
+from spareline import _native
 from spareline.layout import local, local_piece, local_pieces
+from spareline.pytorch import torch_compat
 from spareline.state import digest
 from spareline.state.state import State
 from spareline.training.one_pass import OnePass, tensors_for

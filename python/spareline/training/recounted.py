@@ -19,7 +19,6 @@ from torch.optim.lr_scheduler import (
     SequentialLR,
 )
 
-from spareline import torch_compat
 from spareline.data.batch import BatchId
 from spareline.data.continuation import EarlierData, begin_after
 from spareline.data.loader import BatchLoader
@@ -27,6 +26,7 @@ from spareline.data.resume_points import ResumePoints
 from spareline.data.source import Source
 from spareline.data.stream_source import StreamSource
 from spareline.heuristics import Check
+from spareline.pytorch import torch_compat
 from spareline.state.inheritance import Heir, Inheritance
 from spareline.state.schedules import has_state, values_at
 from spareline.state.state import State

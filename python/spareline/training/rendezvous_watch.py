@@ -19,14 +19,14 @@ import torch.distributed as dist
 
 from spareline import timeouts
 from spareline._native import Done, Peer
-from spareline.background import exiting, in_background
-from spareline.connection import host_file
 from spareline.errors import RestartRequired
 from spareline.gradients.probe import Findings, PathProbe
 from spareline.gradients.stream import SideStream
+from spareline.host.connection import host_file
+from spareline.host.tcp_store import store_of
 from spareline.parallel.connections import identify
 from spareline.parallel.replica_group import ReplicaGroup
-from spareline.tcp_store import store_of
+from spareline.process.background import exiting, in_background
 
 _POLL_S = 0.1
 

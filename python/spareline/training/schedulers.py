@@ -17,13 +17,14 @@ from torch.optim.lr_scheduler import (
     SequentialLR,
 )
 
-from spareline import torch_compat, tree
+from spareline.encoding import tree
+from spareline.encoding.tensors import storage_address
 from spareline.errors import refusal
+from spareline.pytorch import torch_compat
 from spareline.state import digest
 from spareline.state.optimizers import tensors_in, with_wrapped
 from spareline.state.schedules import leaving_no_trace
 from spareline.state.shard import Content
-from spareline.tensors import storage_address
 
 # Deep enough for a wrapper around a list of schedulers, each of which has an optimizer.
 _SEARCH_DEPTH = 4

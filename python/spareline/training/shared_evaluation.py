@@ -20,13 +20,14 @@ from typing import Any, NamedTuple
 
 import torch
 
-from spareline import launcher, timeouts
+from spareline import timeouts
 from spareline._native import Task
-from spareline.connection import await_sum
 from spareline.data.batch import derive_seed, seed_everything
 from spareline.errors import GroupBroken, refusal
+from spareline.host.connection import await_sum
 from spareline.parallel.tokens import after_reductions
 from spareline.parallel.uneven import gathering_for_others
+from spareline.process import launcher
 from spareline.training import totals
 from spareline.training.crashes import Crashes
 from spareline.training.follow_up import FollowUp

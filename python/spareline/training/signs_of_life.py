@@ -16,7 +16,7 @@ from pathlib import Path
 
 import torch
 
-from spareline import launcher
+from spareline.process import launcher
 
 _POLL_S = 0.25
 _BUSY_SHARE_MIN = 0.05

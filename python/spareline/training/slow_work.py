@@ -12,7 +12,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from spareline import launcher
+from spareline.process import launcher
 
 _POLL_S = 0.5
 #: For how long a sign of work counts.

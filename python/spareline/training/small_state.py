@@ -5,12 +5,12 @@ from typing import NamedTuple
 
 import torch
 
-from spareline import tree
+from spareline.encoding import tree
+from spareline.pytorch.torch_compat import count_all_writes
 from spareline.state.attributes import Value
 from spareline.state.extras import has_changed
 from spareline.state.shard import Content
 from spareline.state.state import State
-from spareline.torch_compat import count_all_writes
 
 
 class SmallState(NamedTuple):

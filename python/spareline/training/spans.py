@@ -4,7 +4,7 @@ from contextlib import AbstractContextManager, nullcontext
 
 from torch.profiler import record_function
 
-from spareline.torch_compat import is_profiling
+from spareline.pytorch.torch_compat import is_profiling
 
 
 def span(name: str) -> AbstractContextManager[object]:

@@ -6,11 +6,12 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from traceback import walk_tb
 
-from spareline import signals, torch_compat
 from spareline._native import SparelineError, has_caught_sigterm
 from spareline.data.microbatches import _pause_generators
 from spareline.errors import GroupBroken, RunExit
+from spareline.host import signals
 from spareline.layout import local
+from spareline.pytorch import torch_compat
 from spareline.state.attributes import differences
 from spareline.state.digest import of_tensors
 from spareline.state.shard import Content

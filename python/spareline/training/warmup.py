@@ -14,10 +14,10 @@ from torch import Tensor
 from spareline._native import Task
 from spareline.checks.requests import Batch, Passes, PassRequest
 from spareline.checks.warmup import WarmupChecks
-from spareline.cuda_graphs import WAIT_FOR_CHECKS
 from spareline.data.batch import BatchId
 from spareline.errors import GroupBroken, refusal
 from spareline.gradients.headroom import leave_headroom, used_outside_cache
+from spareline.pytorch.cuda_graphs import WAIT_FOR_CHECKS
 from spareline.state.buffers import FOUND
 from spareline.state.dynamic_rope import remember_lengths
 from spareline.state.model import Place, facts

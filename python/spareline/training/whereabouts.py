@@ -13,8 +13,9 @@ from functools import lru_cache
 from types import CodeType, FrameType
 from typing import NamedTuple
 
-from spareline import launcher, script
 from spareline.checks.syntax import lines_of_loops
+from spareline.process import launcher
+from spareline.source import script
 
 # Much less than a launcher gives a host that lacks the last step.
 _POLL_S = 0.25

@@ -1,4 +1,4 @@
-//! What a host tells its launcher: one line of JSON for each event, from `spareline/launcher.py`.
+//! What a host tells its launcher: one line of JSON for each event, from Python's `launcher.py`.
 
 use std::{os::unix::process::ExitStatusExt, process::ExitStatus};
 

@@ -1,7 +1,7 @@
 //! What the shards say about how each data-parallel rank reads the data.
 //!
 //! The run's log counts each group's batches from the start of the run. A converter also needs to
-//! know where in the data that start was. `python/spareline/exported.py` reads this.
+//! know where in the data that start was. `python/spareline/export/exported.py` reads this.
 
 use std::collections::{BTreeMap, BTreeSet};
 

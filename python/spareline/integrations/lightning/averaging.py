@@ -7,8 +7,8 @@ import torch
 from lightning.pytorch.callbacks import WeightAveraging
 from torch import nn
 
-from spareline import torch_compat
 from spareline.integrations.hooks import at_commit
+from spareline.pytorch import torch_compat
 from spareline.state.extras import CountsSteps
 
 

@@ -14,9 +14,9 @@ from typing import Any
 from lightning.pytorch.callbacks import ModelCheckpoint
 from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
 
-from spareline import job
 from spareline.integrations.hooks import replaced
 from spareline.integrations.start import Start
+from spareline.source import job
 
 
 class Folders:

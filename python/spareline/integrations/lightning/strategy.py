@@ -21,8 +21,8 @@ from torch.utils.data import DataLoader, IterableDataset
 
 from spareline import Run, init_process_group
 from spareline._native import own_folder
-from spareline.connection import host_folder
 from spareline.errors import refusal
+from spareline.host.connection import host_folder
 from spareline.integrations.batches import TrainingData
 from spareline.integrations.files import sync
 from spareline.integrations.first_weights import check_borrowers

@@ -20,8 +20,9 @@ from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, Seque
 from torchmetrics import Metric
 from torchmetrics.utilities.data import dim_zero_sum
 
-from spareline import Run, torch_compat
+from spareline import Run
 from spareline.integrations.hooks import names_in, overrides
+from spareline.pytorch import torch_compat
 from spareline.world import data_parallel_size
 
 _NUMBERS_MAX = 1000

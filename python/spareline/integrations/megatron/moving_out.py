@@ -11,7 +11,7 @@ from torch import Tensor, nn
 
 from spareline.data.continuation import EarlierData
 from spareline.errors import refusal
-from spareline.exported import Exported
+from spareline.export.exported import Exported
 from spareline.integrations.megatron import pretrain
 from spareline.integrations.megatron.config import chained_in
 from spareline.integrations.megatron.places import Place, places_in

@@ -11,9 +11,9 @@ from megatron.core.utils import unwrap_model
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.integrations.megatron.places import Place, places_in, whole_path
+from spareline.pytorch import torch_compat
 from spareline.state.masters import MasterLink, MasterWeights
 
 #: They say how a matrix is split, so another value gives another update.

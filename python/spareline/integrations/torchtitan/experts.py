@@ -20,9 +20,9 @@ from torchtitan.models.common.moe.moe import (
 )
 from torchtitan.training_engine import TrainingEngine
 
-from spareline import torch_compat
 from spareline.errors import refusal
 from spareline.integrations.torchtitan import qk_clip
+from spareline.pytorch import torch_compat
 
 _AUX_LOSS = "aux_loss"
 #: Describes a rank with nobody to sum with, so that torchtitan's hook calls no collective.

@@ -21,8 +21,8 @@ from spareline.data.batch import BatchId
 from spareline.data.continuation import EarlierData
 from spareline.data.stream_source import StreamSource
 from spareline.errors import refusal
-from spareline.exported import Exported, new_folder
-from spareline.formats import FILE_BYTES_MAX, write_dcp, write_safetensors
+from spareline.export.exported import Exported, new_folder
+from spareline.export.formats import FILE_BYTES_MAX, write_dcp, write_safetensors
 from spareline.integrations.torchtitan.data import GroupLoaders
 from spareline.integrations.torchtitan.export import OWNER
 from spareline.integrations.torchtitan.moving_in import whole_model

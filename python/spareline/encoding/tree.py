@@ -11,10 +11,10 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from spareline import torch_compat
+from spareline.encoding.tensors import DTYPE_NAMES
 from spareline.errors import refusal
 from spareline.layout import local_piece
-from spareline.tensors import DTYPE_NAMES
+from spareline.pytorch import torch_compat
 
 #: Builds the tensor of this name, on the CPU if the flag is set, or else on the model's device.
 Restore = Callable[[str, bool], Tensor]

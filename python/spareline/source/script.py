@@ -8,7 +8,7 @@ from functools import cache
 from importlib.util import decode_source
 from pathlib import Path
 
-from spareline import launcher
+from spareline.process import launcher
 
 # The launchers have a `sitecustomize`.
 _NOT_THE_SCRIPTS = ("spareline", "sitecustomize")

@@ -8,7 +8,7 @@ from operator import is_
 from types import CellType, FunctionType, MethodType, ModuleType
 from typing import Any
 
-from spareline.script import is_scripts_own
+from spareline.source.script import is_scripts_own
 
 _HOLDERS_MAX = 256
 _ITEMS_MAX = 10_000

@@ -12,9 +12,10 @@ from typing import NamedTuple
 
 import torch.distributed as dist
 
-from spareline import timeouts, torch_compat
+from spareline import timeouts
 from spareline._native import Peer, Rendezvous, Tunnel
-from spareline.background import exiting
+from spareline.process.background import exiting
+from spareline.pytorch import torch_compat
 
 _RETRY_S = 0.05
 _CLIENTS_MAX = 64

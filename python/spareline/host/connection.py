@@ -7,10 +7,13 @@ import time
 from ipaddress import ip_address
 from pathlib import Path
 
-from spareline import _native, job, launcher, output, signals, timeouts, versions
-from spareline.environment import set_variables
+from spareline import _native, timeouts
 from spareline.errors import refusal
-from spareline.tcp_store import StoreServer
+from spareline.host import signals
+from spareline.host.tcp_store import StoreServer
+from spareline.process import launcher, output, versions
+from spareline.process.environment import set_variables
+from spareline.source import job
 
 
 def setting(name: str) -> str | None:

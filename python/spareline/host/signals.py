@@ -16,8 +16,9 @@ from dataclasses import dataclass
 from types import FrameType
 from typing import Any, NoReturn
 
-from spareline import _native, launcher
-from spareline.flags import Flags
+from spareline import _native
+from spareline.process import launcher
+from spareline.source.flags import Flags
 
 # Schedulers send these as a warning. A script may have other uses for them, so they do not excuse
 # an exit from the loop.

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from spareline import launcher
+from spareline.process import launcher
 
 
 def outlive_reader() -> None:

@@ -21,9 +21,10 @@ from itertools import islice
 from pathlib import Path
 from types import FrameType
 
-from spareline import loaded, script, timeouts
+from spareline import timeouts
 from spareline._native import UnavailableError
 from spareline.heuristics import Check, host_locals
+from spareline.source import loaded, script
 
 # These belong to the machine, or are another name of the main module.
 _NOT_THE_SCRIPTS = ("sitecustomize", "usercustomize", "__mp_main__")
@@ -36,7 +37,7 @@ _WORKER_START_S = 300
 _ENTRIES_MAX = 3000
 # The kernel stamps files by a clock that moves in ticks.
 _FILE_CLOCK_LAG_S = 0.05
-_PACKAGE = Path(__file__).resolve().parent
+_PACKAGE = Path(__file__).resolve().parents[1]
 
 _imported_at = time.monotonic()
 # Argument parsers may take from `sys.argv` what they have read.
@@ -88,7 +89,9 @@ def _arguments() -> list[str]:
 
 def note_warm() -> None:
     """Records the code with which this launcher's hosts train, for those that it starts later."""
-    from spareline.background import in_background  # Its exit handler must run before PyTorch's.
+    from spareline.process.background import (
+        in_background,  # Its exit handler must run before PyTorch's.
+    )
 
     _refuse_unknown_code()
     if (record := _launch_record()) and not _modules_at_launch():

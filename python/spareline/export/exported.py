@@ -18,10 +18,10 @@ from safetensors import SafetensorError, safe_open
 from safetensors.torch import load_file
 from torch import Tensor
 
-from spareline import tree
 from spareline._native import sync_tree
 from spareline.data.continuation import EarlierData
 from spareline.data.resume_points import Continuation, Reading, ResumePoints
+from spareline.encoding import tree
 from spareline.errors import refusal
 from spareline.state.model import is_optimizers
 

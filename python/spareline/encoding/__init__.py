@@ -1,0 +1,1 @@
+"""Tensors as bytes, and nested values as JSON plus tensors."""

@@ -1,0 +1,1 @@
+"""Reads an exported checkpoint, and writes it in other libraries' formats."""

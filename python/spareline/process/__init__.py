@@ -1,0 +1,1 @@
+"""The worker's process: its launcher, threads, output and environment."""
