@@ -10,6 +10,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import IO
 
+from ledger import Meter
+
 #: One lock file for each core. The kernel frees the locks of a process that dies.
 POOL = Path(__file__).parents[2] / "target/cores"
 
@@ -20,6 +22,7 @@ class Lease:
     def __init__(self) -> None:
         self._allowed = sorted(os.sched_getaffinity(0))
         self._held: dict[int, IO] = {}
+        self.meter = Meter()
 
     def hold(self, count: int) -> None:
         """Moves this process, and those that it starts from now on, to `count` cores of its own."""
@@ -32,6 +35,7 @@ class Lease:
             # Two processes that each held some cores and waited for more could deadlock.
             self.release()
             self._wait_for(count)
+            self.meter.watch(self._held)
         for thread in os.listdir("/proc/self/task"):
             with suppress(ProcessLookupError):
                 os.sched_setaffinity(int(thread), self._held)
@@ -41,6 +45,7 @@ class Lease:
             with self._held.popitem()[1] as lock:
                 # Closing the file would not unlock it while a forked child lives.
                 fcntl.flock(lock, fcntl.LOCK_UN)
+        self.meter.watch(self._held)
 
     def _wait_for(self, count: int) -> None:
         POOL.mkdir(parents=True, exist_ok=True)
@@ -69,4 +74,6 @@ if __name__ == "__main__":
         sys.exit(__doc__)
     lease = Lease()
     lease.hold(int(sys.argv[1]))
-    sys.exit(subprocess.call(sys.argv[2:]))
+    status = subprocess.call(sys.argv[2:])
+    lease.meter.charge(" ".join([Path(sys.argv[2]).name, *sys.argv[3:]])[:200])
+    sys.exit(status)

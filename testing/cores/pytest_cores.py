@@ -9,7 +9,7 @@ from cores import Lease
 #: For a test without the mark.
 DEFAULT_CORES = 2
 
-_lease = Lease()
+lease = Lease()
 
 
 class EarlyFailures:
@@ -33,13 +33,14 @@ def pytest_configure(config: pytest.Config) -> None:
 def pytest_load_initial_conftests() -> None:
     """Importing PyTorch and the tests keeps a worker's core busy for many seconds."""
     if "PYTEST_XDIST_WORKER" in os.environ:
-        _lease.hold(1)
+        lease.hold(1)
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_finish() -> None:
     """No worker gets a test until all of them have had a core on which to collect."""
-    _lease.release()
+    lease.release()
+    lease.meter.charge("collection")
 
 
 @pytest.hookimpl(wrapper=True)
@@ -48,11 +49,13 @@ def pytest_runtest_protocol(item: pytest.Item) -> Generator[None, object, object
     # A long test queues behind the other suites. A quick one keeps the cores of the test before
     # it, since it would wait far longer than it runs.
     if mark:
-        _lease.release()
-    _lease.hold(mark.args[0] if mark else DEFAULT_CORES)
-    return (yield)
+        lease.release()
+    lease.hold(mark.args[0] if mark else DEFAULT_CORES)
+    result = yield
+    lease.meter.charge(item.nodeid)
+    return result
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_sessionfinish() -> None:
-    _lease.release()
+    lease.release()
