@@ -42,7 +42,7 @@ CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	test-open-bugs test-fixed-bugs test-promises test-promises-short test-older-torch-short \
 	test-ports test-wheel fuzz build extension release environments wheel docs lint licenses \
 	advisories format golden test-kubernetes test-stores test-simulated test-megatron \
-	test-megatron-full test-drills test-units fakegpu lint-rust lint-python
+	test-megatron-full test-drills test-units fakegpu lint-rust lint-python cargo-deny
 
 quick: build extension
 	$(MAKE) --jobs=3 --keep-going --output-sync --old-file=extension lint quick-rust quick-python
@@ -81,7 +81,7 @@ test-units: build $(VENV)/.ready
 
 # These have no deadlines, so they run only while a core has nothing else to do.
 test-simulated: build
-	chrt --idle 0 env $(CARGO_TEST) --test simulated
+	nice chrt --idle 0 env $(CARGO_TEST) --test simulated
 
 # Buckets on real servers. It needs `minio`, from conda-forge's minio-server, and npm's `azurite`.
 test-stores: build
@@ -275,12 +275,14 @@ lint-python: $(VENV)/.ready
 	mypy
 	clang-format --dry-run --Werror testing/fakegpu/src/*
 
-licenses:
+cargo-deny:
+	command -v cargo-deny > /dev/null || cargo install --quiet --locked cargo-deny
+
+licenses: cargo-deny
 	cargo deny --locked check bans licenses sources
 
 # This fetches the RustSec database.
-advisories:
-	command -v cargo-deny > /dev/null || cargo install --locked cargo-deny
+advisories: cargo-deny
 	cargo deny --locked check advisories
 
 format: $(VENV)/.ready
