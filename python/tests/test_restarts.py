@@ -1,5 +1,6 @@
 """A restart is not an operator's word, and a changed script is."""
 
+import gc
 import getpass
 import os
 import shutil
@@ -272,6 +273,20 @@ def run_watched(folder, *arguments: str) -> subprocess.CompletedProcess[str]:
     env = {**os.environ, "PYTHONPATH": str(site), "PYTHONDONTWRITEBYTECODE": ""}
     command = [sys.executable, *arguments]
     return subprocess.run(command, cwd=folder, env=env, text=True, capture_output=True)
+
+
+@pytest.mark.parametrize("own", [None, 7])
+def test_only_the_first_full_collection_is_put_off(tmp_path, own):
+    script = (
+        "import gc\n"
+        "kept = [[] for _ in range(500_000)]\n"
+        "print(gc.get_stats()[2]['collections'])\n"
+        f"{own} and gc.set_threshold(700, 10, {own})\n"
+        "gc.collect()\n"
+        "print(gc.get_threshold()[2])\n"
+    )
+    end = run_watched(tmp_path, "-c", script)
+    assert end.stdout.split() == ["0", str(own or gc.get_threshold()[2])], end.stderr
 
 
 def test_an_edit_that_is_taken_back_does_not_live_on_in_pythons_cache(tmp_path):
