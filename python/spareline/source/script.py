@@ -22,11 +22,17 @@ def source_file(module: str | None) -> Path | None:
     """`None` unless the module is the script's own."""
     # `getattr` would make a lazy module import itself.
     file = getattr(sys.modules.get(module or ""), "__dict__", {}).get("__file__")
-    if not isinstance(file, str) or (module or "").partition(".")[0] in _NOT_THE_SCRIPTS:
+    return _own_file(module or "", file) if isinstance(file, str) else None
+
+
+@cache
+def _own_file(module: str, file: str) -> Path | None:
+    """A worker asks this several times as it starts, about each of thousands of modules."""
+    if module.partition(".")[0] in _NOT_THE_SCRIPTS:
         return None
     path = Path(file)
     is_library = _LIBRARY_FOLDERS & set(path.parts) or path.is_relative_to(_STANDARD_LIBRARY)
-    depth = (module or "").count(".") + (path.name == "__init__.py")
+    depth = module.count(".") + (path.name == "__init__.py")
     is_installed = depth < len(path.parents) and _has_installed_packages(path.parents[depth])
     return None if is_library or is_installed else path
 
