@@ -312,6 +312,29 @@ def test_nccl_is_given_messages_only_for_partners(lane_of, monkeypatch):
     assert {peer for rank, peer in used if rank == 0} == {1, 2, 3, 6}
 
 
+@ONLY_ON_NCCL
+@pytest.mark.parametrize(("shape", "steps"), [("two pods", 4), ("pods in sites", 6)])
+def test_each_launch_on_nccl_carries_one_stage_of_every_slice_on_its_way(
+    lane_of, shape, steps, monkeypatch
+):
+    launch, carried = messages.launch, []
+
+    def noting(group, ranks, calls, *arguments, **options):
+        carried.extend([len(calls)] * (group.rank() == 0))
+        return launch(group, ranks, calls, *arguments, **options)
+
+    lane, _ = in_zones(lane_of, shape)
+    lane.gradient_zones = lane.zones
+    for _ in range(3):
+        lane.run_step()
+    monkeypatch.setattr(messages, "launch", noting)
+    lane.run_step()
+    slices = len(lane.hosts[0].gradients.bucketing.slice_lengths)
+    launches = range(slices + steps - 1)
+    expected = [sum(0 <= nth - it < steps for it in range(slices)) for nth in launches]
+    assert carried[: len(expected)] == expected and max(expected) == min(slices, steps) > 3
+
+
 @pytest.mark.parametrize("kind", ["cpu"])
 def test_a_slice_goes_through_all_stages_without_a_later_one(lane_of):
     def with_a_long_pass(host: Host) -> None:
@@ -949,6 +972,23 @@ def test_survivors_of_a_host_that_stands_still_send_the_same_gradients_again(
     lane.check(lane.exchange(rosters, body=None))
 
 
+@ONLY_ON_NCCL
+def test_a_round_that_is_called_off_in_mid_pass_gives_back_the_memory_of_its_slices(lane_of):
+    lane, _ = in_zones(lane_of, "two pods")
+    lane.gradient_zones = lane.zones
+    for _ in range(2):
+        lane.run_step()
+    rosters, scratches = lane.announce(), [it.gradients._buffer._scratch for it in lane.hosts]
+    for rank, host in enumerate(lane.hosts):
+        with torch.cuda.device(rank):
+            host.gradients.begin((rosters[rank].round[2], rank))
+            host.gradients.note_ready([host.last])
+            assert host.gradients._rounds._active.reduction._in_flight
+    lane.generation += 1
+    lane.run_step()
+    assert list(map(len, scratches)) == [1] * 4
+
+
 def backend_of(host: Host) -> object:
     return host.gradients._rounds._announced.lane._communicator._backend
 
@@ -1233,9 +1273,15 @@ def test_a_sum_that_is_on_its_way_to_a_gpu_is_not_overwritten_by_the_next(lane_o
 
 @ONLY_ON_NCCL
 @pytest.mark.parametrize("wire_dtype", [torch.float32, torch.bfloat16])
-@pytest.mark.parametrize("workers", [[0, 1], [0, 1, 0, 0, 1, 0], [0, 0, 0, 0]])
+@pytest.mark.parametrize(
+    ("workers", "zones"),
+    [
+        *((it, None) for it in ([0, 1], [0, 1, 0, 0, 1, 0], [0, 0, 0, 0])),
+        *(([0, 1, 2, 3], it.split()) for it in ("a a b b", "a b b b", "e/1 w/1 w/1 w/2")),
+    ],
+)
 def test_the_warm_up_holds_all_the_memory_that_the_exchange_takes_later(
-    lane_of, workers, wire_dtype, monkeypatch
+    lane_of, workers, zones, wire_dtype, monkeypatch
 ):
     in_warm_up, connect = [], Gradients.connect
 
@@ -1248,6 +1294,7 @@ def test_the_warm_up_holds_all_the_memory_that_the_exchange_takes_later(
     monkeypatch.setattr(bucketing, "_BUCKETS_WANTED", 8)
     gc.collect()
     lane = lane_of(len(set(workers)), wire_dtype=wire_dtype)
+    lane.zones = lane.gradient_zones = zones
     before, beyond = torch.cuda.memory_allocated(0), []
 
     def body(host: Host) -> None:

@@ -8,8 +8,8 @@ launches nothing on a GPU, so it needs no place in the order of launches.
 """
 
 import math
-from collections.abc import Callable, Collection, Hashable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Collection, Hashable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from typing import Any, NamedTuple, cast
@@ -82,6 +82,7 @@ class Lane:
         self._is_on_gpu = device.type == "cuda"
         self._may_use_nccl = self._is_on_gpu and backends.uses_nccl
         self._unfinished: list[dist.Work] = []
+        self._together: list[messages.AllToAll] | None = None
         self.own_store_user = name, rank
         self._store_user, self._communicator = store_user or self.own_store_user, None
         if self.size > 1:
@@ -181,9 +182,24 @@ class Lane:
         if sparse is not None or self.has_only_all_to_all:
             expected = expected or [len(into) // self.size] * self.size
             sent = sent or [len(of) // self.size] * self.size
-            return self._send_messages((into, of, expected, sent), sparse or Sparse())
+            call = messages.AllToAll(into, of, expected, sent)
+            if self._together is None:
+                return self._send_messages([call], sparse or Sparse())
+            self._together.append(call)
+            return None
         arguments = with_split_sizes((into, of, list(expected), list(sent)), self.size)
         return self._launch(lambda group: group.alltoall_base, arguments, dist.AllToAllOptions())
+
+    @contextmanager
+    def as_one_launch(self) -> Iterator[None]:
+        """Only for NCCL. The block's sparse all-to-alls start at its end, and run side by side."""
+        calls = self._together = []
+        try:
+            yield
+        finally:
+            self._together = None
+        if calls:
+            self._send_messages(calls, Sparse())
 
     def all_reduce(self, tensor: Tensor, divides: bool = False) -> dist.Work | None:
         """The sum, or the average if it `divides`, which only NCCL can."""
@@ -252,15 +268,11 @@ class Lane:
         is_under_way = is_starting and self.has_met and not self._may_use_nccl
         return tunnel_of(self.peers[0], self._store_user) if is_under_way else None
 
-    def _send_messages(
-        self, arguments: tuple[Tensor, Tensor, Sequence[int], Sequence[int]], sparse: Sparse
-    ) -> dist.Work | None:
+    def _send_messages(self, calls: list[messages.AllToAll], sparse: Sparse) -> dist.Work | None:
         mesh = self._communicator
         assert mesh is not None
         with mesh.launching() as group:
-            sent = messages.launch(
-                group, mesh.ranks, arguments, sparse.tag, uses_nccl=mesh.uses_nccl
-            )
+            sent = messages.launch(group, mesh.ranks, calls, sparse.tag, uses_nccl=mesh.uses_nccl)
         if sent is None:
             return None
         sent.watch(partial(mesh.abort, wait=False), sparse.on_end)

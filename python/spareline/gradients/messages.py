@@ -7,6 +7,8 @@ connection to each, and waits for the most distant one, or for ever if one has l
 import threading
 from collections.abc import Callable, Sequence
 from datetime import timedelta
+from functools import partial
+from typing import NamedTuple
 
 import torch
 import torch.distributed as dist
@@ -18,6 +20,14 @@ from spareline.pytorch import torch_compat
 
 #: A block, and the backend's rank at the other end.
 _Blocks = list[tuple[Tensor, int]]
+
+
+class AllToAll(NamedTuple):
+    into: Tensor
+    of: Tensor
+    #: The length of each rank's block in those two.
+    expected: Sequence[int]
+    sent: Sequence[int]
 
 
 class Messages:
@@ -59,7 +69,7 @@ class Messages:
 def launch(
     group: dist.ProcessGroup,
     ranks: Sequence[int],
-    arguments: tuple[Tensor, Tensor, Sequence[int], Sequence[int]],
+    calls: Sequence[AllToAll],
     tag: int,
     *,
     uses_nccl: bool,
@@ -68,25 +78,29 @@ def launch(
 
     Args:
         ranks: The backend's rank for each rank of the lane.
-        arguments: Those of `Lane.all_to_all`.
+        calls: NCCL runs them at the same time, as one kernel. Gloo takes only one.
     """
-    target, of, expected, sent = arguments
-    # Gloo's own messages cannot have a GPU's memory.
-    is_staged = target.is_cuda and not uses_nccl
-    into, of = (target.cpu(), of.cpu()) if is_staged else (target, of)
-    incoming, outgoing = _blocks(into, expected, ranks), _blocks(of, sent, ranks)
-    own_in, own_out = (_take(each, group.rank()) for each in (incoming, outgoing))
     if uses_nccl:
-        if incoming or outgoing:
-            with torch_compat.as_one_batch(group, into.device):
-                _post(group, incoming, outgoing, 0)
-        messages = None
-    else:
-        works = _post(group, incoming, outgoing, tag)
-        messages = Messages(works, (lambda: target.copy_(into)) if is_staged else bool)
+        blocks = [_cut(each, ranks, group.rank()) for each in calls]
+        if any(map(any, blocks)):
+            with torch_compat.as_one_batch(group, calls[0].into.device):
+                for incoming, outgoing in blocks:
+                    _post(group, incoming, outgoing, 0)
+        return None
+    (call,) = calls
+    # Gloo's own messages cannot have a GPU's memory.
+    staged = call._replace(into=call.into.cpu(), of=call.of.cpu())
+    works = _post(group, *_cut(staged, ranks, group.rank()), tag)
+    return Messages(works, partial(call.into.copy_, staged.into) if call.into.is_cuda else bool)
+
+
+def _cut(call: AllToAll, ranks: Sequence[int], own_rank: int) -> tuple[_Blocks, _Blocks]:
+    """The blocks that come and those that go. This host's own is copied at once."""
+    blocks = _blocks(call.into, call.expected, ranks), _blocks(call.of, call.sent, ranks)
+    own_in, own_out = (_take(each, own_rank) for each in blocks)
     if own_in is not None and own_out is not None and own_in.data_ptr() != own_out.data_ptr():
         own_in.copy_(own_out)
-    return messages
+    return blocks
 
 
 def _post(

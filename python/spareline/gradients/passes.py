@@ -129,12 +129,11 @@ class Passes:
         _add_checksums(self.checksums.sent, rounded, shared)
         self.checksums.totals[of.number, 2].add_(_total(rounded))
 
-    def pass_on(self, blocks: Tensor, scratch: Tensor, stage: Stage) -> None:
-        """Fills `scratch` with blocks of the average that have come, for this stage's all-gather.
+    def pass_on(self, blocks: Tensor, stage: Stage) -> None:
+        """Blocks of the average that have come will leave in this stage's all-gather.
 
         Call `note_received` afterwards. A bit that flips here then shows in one of the checksums.
         """
-        scratch[: sum(stage.shared)].view(-1, stage.width).copy_(blocks)
         _add_checksums(self.checksums.sent, blocks, stage.shared)
 
     def note_received(self, blocks: Tensor, lengths: Sequence[int]) -> None:

@@ -411,7 +411,9 @@ class Rounds:
             with self._settings.buffer.stream.as_current():
                 round.reduction.drain()
 
-        if not round.lane.is_on_stream:
+        if round.lane.is_on_stream:
+            drain()
+        else:
             self._worker.put(drain)
 
     def _wait_for_verdict(self, round: Round, unless: Callable[[], bool] = bool) -> None:

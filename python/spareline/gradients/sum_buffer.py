@@ -34,8 +34,8 @@ Show = Callable[[int, np.ndarray], object]
 
 # Cutting a slice into one block for each group rounds its length up by less than this.
 _GROUPS_MAX = 4096
-# The largest temporary of a slice on a GPU is its copy in float64, for the norm.
-_TEMPORARY_SLICES = 2
+# On a GPU: a slice's copy in float64 for the norm, and what arrives in the later stages of others.
+_TEMPORARY_SLICES = 4
 # The host keeps several small sums for its peers. These are twice its limits on them.
 _SMALL_SUMS_BYTES, _SMALL_SUMS_MAX = 4 << 20, 128
 
