@@ -29,17 +29,37 @@ impl Plan {
         self.on_busiest_link_s(|_| 1.0)
     }
 
-    /// The same for Spareline's exchange. Each bucket waits for the one before it, so the delay
-    /// between sites counts once for each bucket.
+    /// The same for Spareline's exchange. Each launch waits for the one before it, so the delay
+    /// between sites counts once for each launch that crosses.
     pub(crate) fn ordered_exchange_s(&self) -> f64 {
-        let (sending_s, stages) = if self.adds_by_zone() {
-            self.stages().fold((0.0, 0.0), |(sum_s, count), it| (sum_s + it, count + 1.0))
+        let (buckets, stages) = (self.buckets(), self.stages().count() as f64);
+        let (sending_s, crossings) = if !self.adds_by_zone() {
+            (self.on_busiest_link_s(|level| level.groups), 2.0 * buckets)
+        } else if self.shares_launches() {
+            (self.all_reduce_s(), buckets + 1.0)
         } else {
-            (self.on_busiest_link_s(|level| level.groups), 1.0)
+            let waiting = if self.overhead.sparse_stages { 1.0 } else { stages };
+            (self.stages().sum(), 2.0 * buckets * waiting)
         };
-        let round_trips = if self.overhead.sparse_stages { 1.0 } else { stages };
         sending_s * (1.0 + self.overhead.slower_exchange_fraction)
-            + self.buckets() * round_trips * self.round_trip_s()
+            + crossings * self.round_trip_s() / 2.0
+    }
+
+    /// What is left to send when the last bucket is ready, in buckets, if the links have kept up.
+    ///
+    /// Those before it have yet to pass their later stages. They are taken to be of the full size,
+    /// though the last few are smaller.
+    pub(crate) fn buckets_after_the_pass(&self) -> f64 {
+        let launches = 2.0 * self.stages().count() as f64;
+        if self.shares_launches() { (launches + 1.0) / 2.0 } else { 1.0 }
+    }
+
+    /// Whether a launch carries a stage of each of several buckets, which keeps all links busy.
+    fn shares_launches(&self) -> bool {
+        let is_staged = self.adds_by_zone() && self.stages().count() > 1;
+        self.overhead.overlapping_stages
+            && is_staged
+            && self.buckets() > self.stages().count() as f64
     }
 
     /// A constant batch adds by the groups' numbers, which are taken to be unrelated to the zones.
@@ -62,7 +82,7 @@ impl Plan {
         self.levels().into_iter().map(seconds).fold(0.0, f64::max)
     }
 
-    /// The time of each stage. Stages do not overlap, since they share one communicator.
+    /// The time of each stage, if it has the links to itself.
     fn stages(&self) -> impl Iterator<Item = f64> {
         let [host, pod, site] = self.levels();
         let parents = [pod.groups, site.groups, f64::from(self.cluster.groups)];

@@ -5,7 +5,7 @@
 //! | Key in `[overhead]` | How it is derived |
 //! |---|---|
 //! | `passes_s` | `hooks_s` and the cost of each collective, as far as the accelerator waits for Python (`host_bound_fraction`). With proxies, also the gain of the refused kernels. |
-//! | `exchange_s` | `network.rs` says how long the gradient is on the links, here and in plain PyTorch. The last of the `microbatches` hides all buckets but the last. `report_s` comes on top. |
+//! | `exchange_s` | `network.rs` says how long the gradient is on the links, here and in plain PyTorch. The last of the `microbatches` hides all buckets but the last, and the later stages of a few before it. `report_s` comes on top. |
 //! | `device_s` | `device_gradients` times the gradient's size, and its two checksums. All at `memory_gb_s`. |
 //! | `stored_sum_s` | A machine writes its share of three copies of the sum at `disk_gb_s`. By default one of them is written before the commit, and with `stored_sums = "sync"` all three. The exchange or the last backward pass hides that, but not `sync_s` or a stalled disk. With `"trailing"` a whole step hides it. |
 //! | `checks_s` | The sampled checks take 0.2% of a step. |
@@ -35,6 +35,8 @@ pub struct Overhead {
     /// Whether a stage of the exchange waits only for the groups that send in it. In the version that
     /// `journal/the-second-table.md` measured, each stage waited for the farthest site.
     pub sparse_stages: bool,
+    /// Whether the stages of different buckets use their links at the same time.
+    pub overlapping_stages: bool,
     /// The collective in which a lane compares its checksums.
     pub report_s: f64,
     /// How much longer than plain PyTorch's all-reduce the gradient is on the links.
@@ -66,6 +68,7 @@ impl Default for Overhead {
             sync_s: 0.002,
             bucket_gb: 0.067,
             sparse_stages: true,
+            overlapping_stages: false,
             report_s: 0.002,
             slower_exchange_fraction: 0.15,
             device_gradients: 24.4,

@@ -96,11 +96,14 @@ impl Plan {
     }
 
     fn longer_exchange_s(&self) -> f64 {
-        let exposed = |all_s: f64| (all_s - self.last_backward_s()).max(all_s / self.buckets());
-        let plain_s = exposed(self.all_reduce_s()) + self.round_trip_s();
+        let exposed = |all_s: f64, buckets: f64| {
+            (all_s - self.last_backward_s()).max(all_s * buckets / self.buckets())
+        };
+        let plain_s = exposed(self.all_reduce_s(), 1.0) + self.round_trip_s();
+        let own_s = exposed(self.ordered_exchange_s(), self.buckets_after_the_pass());
         // The report, and the vote with its answer, each go to the farthest site and back.
         let messages_s = self.overhead.report_s + 2.0 * self.round_trip_s();
-        (exposed(self.ordered_exchange_s()) - plain_s).max(0.0) + messages_s
+        (own_s - plain_s).max(0.0) + messages_s
     }
 
     fn wait_for_disks_s(&self) -> f64 {

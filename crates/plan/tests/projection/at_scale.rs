@@ -50,8 +50,21 @@ fn each_stage_of_each_bucket_waits_for_the_other_site_unless_stages_are_sparse()
         parts(&format!("{sites} {quick} {keys}")).exchange_s
     };
     // Plain PyTorch waits for one round trip, and the report and the vote take two.
-    assert_near(wait_s("overhead.sparse_stages=false"), (8.0 * 3.0 + 1.0) * 0.01, 1e-6);
-    assert_near(wait_s("overhead.sparse_stages=true"), (8.0 + 1.0) * 0.01, 1e-6);
+    let in_turn_s = |keys| wait_s(format!("overhead.overlapping_stages=false {keys}"));
+    assert_near(in_turn_s("overhead.sparse_stages=false"), (8.0 * 3.0 + 1.0) * 0.01, 1e-6);
+    assert_near(in_turn_s("overhead.sparse_stages=true"), (8.0 + 1.0) * 0.01, 1e-6);
+    assert_near(wait_s("overhead.overlapping_stages=true".into()), (4.5 + 1.0) * 0.01, 1e-6);
+}
+
+#[test]
+fn stages_that_overlap_take_as_long_as_the_busiest_link_and_leave_more_for_after_the_pass() {
+    let wait_s = |keys| {
+        let shape = "overhead.bucket_gb=0.1 network.pod_oversubscription=7.5";
+        parts(&format!("{shape} overhead.overlapping_stages=true {keys}")).exchange_s
+    };
+    let plain_s = 1.75 * 4.0 / 40.0;
+    assert_near(wait_s("cluster.step_s=1e-9"), 0.0, 1e-9);
+    assert_near(wait_s("cluster.step_s=100"), (2.5 - 1.0) * plain_s / 40.0, 1e-9);
 }
 
 #[test]
