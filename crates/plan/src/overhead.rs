@@ -68,7 +68,7 @@ impl Default for Overhead {
             sync_s: 0.002,
             bucket_gb: 0.067,
             sparse_stages: true,
-            overlapping_stages: false,
+            overlapping_stages: true,
             report_s: 0.002,
             slower_exchange_fraction: 0.15,
             device_gradients: 24.4,
