@@ -163,7 +163,7 @@ def test_a_flag_that_is_set_just_before_on_step_does_not_cut_it_short(monkeypatc
     state = State(model, [torch.optim.SGD(model.parameters(), 0.1)], {"counts": counts})
     monkeypatch.setattr(signals, "flags", Flags())
     monkeypatch.setattr(step_hook, "has_caught_sigterm", lambda: True)
-    versions = step_hook.StepHook._versions
+    versions = step_hook.StepHook._buffer_versions
 
     def handler() -> None:
         stop.append(True)
@@ -181,6 +181,6 @@ def test_a_flag_that_is_set_just_before_on_step_does_not_cut_it_short(monkeypatc
 
     hook = step_hook.StepHook(state)
     hook.call(on_step)
-    monkeypatch.setattr(step_hook.StepHook, "_versions", versions_after_a_signal)
+    monkeypatch.setattr(step_hook.StepHook, "_buffer_versions", versions_after_a_signal)
     hook.call(on_step)
     assert counts == {"steps": 2} and isinstance(hook.put_off, SystemExit)

@@ -144,15 +144,15 @@ class LoopChecks:
         """Whether a flag or a trainer may keep a repeated pass from switching a mode again."""
         return bool(host_locals or self._hook_names)
 
-    def begin_body(self, step: int | None, *, stands_for: int | None) -> None:
-        """A warm-up pass has no step."""
-        self._is_warmup, self._step_of_pass = step is None, stands_for
+    def begin_body(self, step: int | None, *, stands_for: int | None) -> list[bool] | None:
+        """A warm-up pass has no step. The result is that of `LateSwitches.begin`."""
+        self._is_warmup, self._step_of_pass, modes = step is None, stands_for, None
         if not (self._passes or self._first_pass) and Check.HIDDEN_STATE.is_on:
             with self._watching():
                 self._first_pass = FirstPass(self._script().read().search)
         if step is not None:
             repeats = self._variables is not None and self._variables.can_repeat_switches(step)
-            self.switches.begin(step, will_switch_again=repeats)
+            modes = self.switches.begin(step, will_switch_again=repeats)
             if self._variables is not None and self._variables.switches_behind_a_flag():
                 self._hooks.enter_context(self.switches.following_calls())
         if self._variables is not None:
@@ -161,6 +161,7 @@ class LoopChecks:
         self._hooks.enter_context(self._probes.body(step))
         if step is None:
             self._hooks.enter_context(register_optimizer_step_pre_hook(self._note_optimizer))
+        return modes
 
     def end_body(self, step: int) -> None:
         self._hooks.close()
@@ -240,8 +241,8 @@ class LoopChecks:
         self._commits += 1
         self._taking_long = taking_long
 
-    def after_step(self, *, is_warmup: bool) -> None:
-        self._modes_after_step = self._state.attributes.modes(), is_warmup
+    def after_step(self, modes: list[bool], *, is_warmup: bool) -> None:
+        self._modes_after_step = modes, is_warmup
         self._passes += 1
 
     def _begin_watching(self) -> None:

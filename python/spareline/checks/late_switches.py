@@ -31,19 +31,24 @@ class LateSwitches:
         #: How many calls this pass has made, and how many modules are running.
         self._calls = self._depth = 0
 
-    def begin(self, step: int, *, will_switch_again: bool) -> None:
-        """If the source shows that the pass makes all its switches again, all are undone."""
+    def begin(self, step: int, *, will_switch_again: bool) -> list[bool] | None:
+        """Returns the modes in a step's first pass.
+
+        If the source shows that the pass makes all its switches again, all are undone.
+        """
         self._calls = self._depth = 0
         if step != self._step or will_switch_again:
             self._at_calls, self._after_calls, self._at_end = [], {}, []
         if step != self._step:
             self._step, self._late = step, None
             self._at_start, self._at_backward = self._attributes.modes(), []
-        elif will_switch_again:
+            return self._at_start
+        if will_switch_again:
             self._attributes.set_modes(self._at_start)
             self._late = {}
         else:
             self._set({index: not is_on for index, is_on in (self._late or {}).items()})
+        return None
 
     @contextmanager
     def following_calls(self) -> Iterator[None]:

@@ -94,12 +94,14 @@ class Observer:
         self._may_repeat, self._task = task is not self._task, task
         self._body.before_step(task.step - task.unused_steps, last_step)
 
-    def before_pass(self, step: int, *, is_warmup: bool, has_joined: bool) -> None:
+    def before_pass(self, step: int, *, is_warmup: bool, has_joined: bool) -> list[bool] | None:
+        """Returns the modes with which the pass begins, if it has read them."""
         gradients, may_skip = self._gradients, self._may_repeat and not is_warmup
         self._may_count_down = may_skip
         bucket_bytes = 4 * gradients.bucketing.bucket_floats
         self._probes.edits.marks.begin(gradients.microbatches, bucket_bytes, may_skip=may_skip)
-        self._body.begin_body(None if is_warmup else step, stands_for=step if has_joined else None)
+        stands_for = step if has_joined else None
+        return self._body.begin_body(None if is_warmup else step, stands_for=stands_for)
 
     def _after_accumulation(self, parameter: Tensor) -> None:
         edits, needs_all = self._probes.edits, self._body.switches.note_backward()
@@ -159,10 +161,10 @@ class Observer:
             comparison, self._comparison = self._comparison, None
             comparison.run(is_first_step=is_first_step)
 
-    def after_step(self, *, is_warmup: bool, has_committed: bool) -> None:
+    def after_step(self, modes: list[bool], *, is_warmup: bool, has_committed: bool) -> None:
         if has_committed:
             self._body.after_commit(self._taking_long)
-        self._body.after_step(is_warmup=is_warmup)
+        self._body.after_step(modes, is_warmup=is_warmup)
 
     def after_body(self, undo: Callable[[], None]) -> None:
         """Call it inside `halting`. `undo` takes back the modes of a pass that is thrown away."""

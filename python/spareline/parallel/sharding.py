@@ -33,6 +33,7 @@ from spareline.pytorch.torch_compat import (
     fsdp_phases,
     have_own_placements,
     reset_fsdp,
+    resharding,
 )
 from spareline.state.extras import entry_path
 from spareline.state.state import State, check_trained
@@ -54,6 +55,7 @@ class Sharding:
         self.group = group
         self._model, self._state, self._data_parallel = model, state, data_parallel
         self._fsdp = fsdp_modules(model)
+        self._reshard = resharding(self._fsdp)
         self._float8 = float8_weights(state.parameters.values())
         self._laid_out = [(layout_of(p), p) for p in state.parameters.values()]
         # Spareline seeds every pass, so only now can it see which ranks were seeded alike.
@@ -256,8 +258,7 @@ class Sharding:
 
     def reshard(self) -> None:
         """Drops the gathered weights that an evaluation leaves, which may be stale by now."""
-        for module in self._fsdp:
-            module.reshard()
+        self._reshard()
         # So may scales that were computed after the last step, which a new rank also lacks.
         forget_float8_scales(self._float8)
 

@@ -11,12 +11,14 @@ import ctypes
 import gc
 import inspect
 import sys
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections import deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from copy import copy
 from datetime import timedelta
 from functools import partial, wraps
 from importlib import import_module
+from itertools import repeat
 from operator import attrgetter
 from types import ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
@@ -185,6 +187,18 @@ GRADIENT_ATTRIBUTES = "grad", "_grad"
 gradient_of: Callable[[Tensor], Tensor | None] = vars(torch._C.TensorBase)["grad"].__get__
 
 
+def drop_gradients(parameters: Iterable[Tensor]) -> None:
+    """Sets each `grad` to `None`, without a Python call for each."""
+    with torch._C.DisableTorchFunction():
+        deque(map(vars(torch._C.TensorBase)["grad"].__set__, parameters, repeat(None)), maxlen=0)
+
+
+def gradients_of(parameters: Iterable[Tensor]) -> list[Any]:
+    """`gradient_of` each. A subclass would otherwise be asked about it, which takes far longer."""
+    with torch._C.DisableTorchFunction():
+        return list(map(gradient_of, parameters))
+
+
 def never_compile(*functions: Callable[..., Any]) -> None:
     """Unlike `torch.compiler.disable`, this adds nothing to a call, and does not cover callees."""
     for each in functions:
@@ -207,9 +221,13 @@ def count_references(tensors: Iterable[Tensor]) -> list[int]:
     return [sys.getrefcount(each) - (each._use_count() > 1) for each in tensors]
 
 
-def count_all_writes(tensors: Iterable[Tensor]) -> list[int]:
+def count_all_writes(tensors: Collection[Tensor]) -> list[int]:
     """A tensor from `torch.inference_mode` has no count, so only a digest shows a write to it."""
-    return [0 if each.is_inference() else each._version for each in tensors]
+    with torch._C.DisableTorchFunction():
+        try:
+            return list(map(count_writes, tensors))
+        except RuntimeError:
+            return [0 if each.is_inference() else each._version for each in tensors]
 
 
 def children_table(module: nn.Module) -> dict[str, nn.Module | None]:
@@ -703,7 +721,7 @@ placements_of = attrgetter("_spec.placements")
 def have_own_placements(parameters: Sequence[Tensor]) -> bool:
     """Whether all are DTensors, each with a gradient that is placed as it is."""
     try:
-        found = list(map(placements_of, map(gradient_of, parameters)))
+        found = list(map(placements_of, gradients_of(parameters)))
         return found == list(map(placements_of, parameters))
     except AttributeError:
         return False
@@ -728,6 +746,8 @@ def is_made_of_tensors(tensor: Tensor) -> bool:
 
 def local_tensors(tensors: Iterable[Tensor]) -> list[Tensor]:
     pieces: list[Any] = [getattr(each, "_local_tensor", each) for each in tensors]
+    if set(map(type, pieces)) <= {Tensor, nn.Parameter}:
+        return pieces
     return [each._tensor if hasattr(each, _FLOAT8_SCALE) else each for each in pieces]
 
 
@@ -803,6 +823,18 @@ def fsdp_modules(model: nn.Module) -> list[Any]:
     from torch.distributed.fsdp import FSDPModule
 
     return [module for module in model.modules() if isinstance(module, FSDPModule)]
+
+
+def resharding(modules: Iterable[Any]) -> Callable[[], None]:
+    """The result does what `reshard` on each would. It costs little if nothing is gathered."""
+    groups = [group for each in modules for group in _param_groups(each._get_fsdp_state())]
+
+    def reshard() -> None:
+        for group in groups:
+            if not group.is_sharded:
+                group.reshard()
+
+    return reshard
 
 
 def fsdp_groups(model: nn.Module) -> Iterator[FsdpGroup]:

@@ -17,9 +17,11 @@ class KnownState:
         #: Whether nothing has run since the vote's digest that could give a tensor other memory.
         self.is_in_place = False
 
-    def refresh(self, digest: Callable[[], Pending] | None = None) -> int:
+    def refresh(
+        self, digest: Callable[[], Pending] | None = None, *, has_same_entries: bool = False
+    ) -> int:
         """Accepts the state as it is now."""
-        self.state.refresh()
+        self.state.refresh(has_same_entries=has_same_entries)
         pending = (digest or self.state.digest)()
         self._versions = self.state.versions()
         self.digest = pending.wait()
@@ -30,7 +32,7 @@ class KnownState:
 
     def written(self) -> list[str]:
         """The tensors that have since had a write that autograd counts."""
-        return [k for k, v in self.state.versions().items() if v != self._versions[k]]
+        return self.state.written_since(self._versions)
 
     def find_changes(self) -> list[str]:
         """It reads the whole state."""

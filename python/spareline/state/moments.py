@@ -6,12 +6,14 @@ them, so the digests at both ends of the update suffice. Otherwise every digest 
 
 import sys
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from types import FrameType
 from typing import Any
 
 from torch import Tensor
 from torch.optim import Optimizer
+
+from spareline.pytorch.torch_compat import count_all_writes
 
 # Each gives away an entry or changes one. With `__iter__`, `dict(state)` goes by `__getitem__`.
 _WATCHED = (
@@ -24,6 +26,7 @@ class _Watched(defaultdict[Tensor, Any]):
     """An optimizer's `state`, which notes the first use that Spareline has not asked for."""
 
     is_exposed = False
+    on_exposure: Callable[[], object]
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy or a file has PyTorch's own type."""
@@ -37,6 +40,7 @@ def _noting_use(method: Callable[..., Any]) -> Callable[..., Any]:
             while frame is not None and _package_of(frame) == "torch":
                 frame = frame.f_back
             if frame is None or _package_of(frame) != "spareline":
+                state.on_exposure()
                 state.is_exposed = True
         return method(state, *args, **kwargs)
 
@@ -56,13 +60,23 @@ class Moments:
 
     def __init__(self, optimizers: Sequence[Optimizer]) -> None:
         self._optimizers = optimizers
+        #: By name. The state keeps this up to date.
+        self.tensors: Mapping[str, Tensor] = {}
+        #: Autograd's count of the writes to each, when the script first reached them.
+        self.first_versions: dict[str, int] = {}
 
     def watch(self) -> None:
         """For PyTorch's own optimizers. The script may hold on to a state that it has seen."""
         for optimizer in self._optimizers:
             # One reference is the optimizer's, and one is the argument.
             if not optimizer.state and sys.getrefcount(optimizer.state) == 2:
-                optimizer.state = _Watched(dict)
+                optimizer.state = state = _Watched(dict)
+                state.on_exposure = self._note_versions
+
+    def _note_versions(self) -> None:
+        if not self.are_exposed:
+            counts = count_all_writes(self.tensors.values())
+            self.first_versions = dict(zip(self.tensors, counts, strict=True))
 
     @property
     def are_exposed(self) -> bool:

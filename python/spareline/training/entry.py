@@ -50,14 +50,15 @@ class Entry:
         if this.step is not None:
             self._in_body.enter_context(position.in_step(this.step, this.log_step))
         self.step = position.step
-        self._checks.before_pass(self.step, is_warmup=not is_real, has_joined=has_joined)
+        at_start = self._checks.before_pass(self.step, is_warmup=not is_real, has_joined=has_joined)
         if is_as_new:
+            at_start = None
             modes.return_to(self._first_modes)
             self._in_pass.enter_context(self._first_values.lent())
             self._in_pass.enter_context(self._checks.as_in_first_pass())
         # A switch that the script makes only once must outlast its pass.
         is_undone = is_real and not self._checks.may_switch_once()
-        self._on_error = modes.note() if is_undone else None
+        self._on_error = modes.note(at_start) if is_undone else None
         self._began_with_autograd = torch.is_grad_enabled()
         self._batch_writes.enter_context(symbols_preserved())
         seed_everything(this.batch_id.seed if this.seed is None else this.seed)
@@ -71,9 +72,9 @@ class Entry:
             self._in_pass.close()
         self._on_error = None
 
-    def after_step(self) -> None:
+    def after_step(self, modes: Noted) -> None:
         # The script may call `run.step` in a `no_grad` block, which an exception would leave.
-        self._on_error = self._modes.note()._replace(has_autograd=self._began_with_autograd)
+        self._on_error = modes._replace(has_autograd=self._began_with_autograd)
 
     def end(self) -> None:
         if self._at_end is not None:

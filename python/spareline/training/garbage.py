@@ -9,7 +9,7 @@ import gc
 
 
 def collect_between_passes() -> None:
-    """Does that sweep now, while those objects are gone, if it would be due soon."""
+    """Does that sweep after an update, while those objects are gone, if it would be due soon."""
     threshold = gc.get_threshold()
     if gc.isenabled() and threshold[0] and gc.get_count()[1] > threshold[1] // 4:
         gc.collect(1)

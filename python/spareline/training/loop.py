@@ -310,8 +310,11 @@ class Loop:
             trainer.return_to_loop()
         self._is_in_step = False
         self._raise_for_on_step()
-        self.checks.after_step(is_warmup=batch_id is None, has_committed=has_committed)
-        self._entry.after_step()
+        modes = trainer.modes_after_step(has_committed=has_committed)
+        self.checks.after_step(
+            modes.of_state, is_warmup=batch_id is None, has_committed=has_committed
+        )
+        self._entry.after_step(modes)
         commit = trainer.commit if has_committed else commit
         return commit and self.shared_evaluation.after_commit(commit)
 

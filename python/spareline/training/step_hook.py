@@ -37,15 +37,13 @@ class StepHook:
 
     def call(self, on_step: Callable[[], object]) -> None:
         state = self._state
-        extras, versions, attributes = (
-            state.extras.read(),
-            self._versions(),
-            state.attributes.read(),
-        )
+        extras, attributes = state.extras.read(), state.attributes.read()
+        versions, of_buffers = state.versions(), self._buffer_versions()
         self.has_asked, self._thread, complete = False, threading.current_thread(), None
 
         def changed() -> set[str]:
-            written = {name for name, _ in self._versions().items() - versions.items()}
+            written = set(state.written_since(versions))
+            written.update(name for name, _ in self._buffer_versions().items() - of_buffers.items())
             entries = _changed_entries(extras, state.extras.read(), written)
             return {*written, *entries, *differences(attributes, state.attributes.read())}
 
@@ -107,11 +105,11 @@ class StepHook:
         self.has_asked |= is_first
         return is_first
 
-    def _versions(self) -> dict[str, int]:
+    def _buffer_versions(self) -> dict[str, int]:
         live = {k: getattr(*place) for k, place in self._state.buffers.places.items()}
         live = {k: it for k, it in live.items() if it is not None and not it.is_inference()}
         counts = torch_compat.count_all_writes(live.values())
-        return self._state.versions() | dict(zip(live, counts, strict=True))
+        return dict(zip(live, counts, strict=True))
 
     @contextmanager
     def _putting_off_exits(self) -> Iterator[None]:
