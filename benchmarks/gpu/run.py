@@ -1,4 +1,4 @@
-"""Runs all that needs a GPU, in under nine minutes. It needs one GPU with 80 GB, and no network.
+"""Runs all that needs a GPU, in under ten minutes. It needs one GPU with 80 GB, and no network.
 
 Each part has its own time limit, and the others run even if it fails.
 """
@@ -108,6 +108,13 @@ def holds_memory(pid: int) -> bool:
         return False
 
 
+def passes(part: Part) -> None:
+    if part.device == "cuda":
+        with part.running(sys.executable, HERE / "passes.py") as process:
+            part.until("the passes were timed", lambda: process.poll() == 0)
+        print(part.log())
+
+
 def tests(part: Part) -> None:
     # The other files may import packages that only their own tests need.
     everything = sorted(REPOSITORY.glob("python/tests/test_*.py"))
@@ -213,6 +220,7 @@ def strike(part: Part, how: signal.Signals, slot: dict, groups: int) -> None:
 #: Each part, and its time limit in seconds.
 PARTS = {
     "tests": (tests, 140),
+    "passes": (passes, 40),
     "step": (partial(step, ["off", "auto"]), 230),
     "faults": (partial(faults, "gpt.py", 3, 1), 70),
     "fsdp-faults": (partial(faults, "gpt_fsdp.py", 2, 2), 80),

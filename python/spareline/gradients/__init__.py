@@ -6,7 +6,7 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `schedule`, which learns when each bucket is ready, so that a lane can agree on when it leaves.
 - `rounds`, which follows the leader, and aborts whatever waits for a round that has ended.
 - `reduction`, the collectives of one round, which go by its `Allotment` and end with a `report`.
-- `passes`, the arithmetic between those.
+- `passes`, the arithmetic between those. `packing` has some of it as a fused kernel.
 - `norms`, by which a CPU clips the sum.
 - `checksums`, which find a bit that has flipped on the way.
 - `lane`, the collectives, on a `mesh` of connections. `messages` are those among partners only.

@@ -39,6 +39,8 @@ class Settings:
     wire_dtype: torch.dtype = torch.float32
     #: The parameters whose averaged gradients count towards `Report.norm_squared`, by index.
     measured: Collection[int] = ()
+    #: Whether the kernel of `packing` may serve.
+    is_fused: bool = False
 
     @cached_property
     def measured_bytes(self) -> list[list[tuple[int, int]]]:

@@ -1,5 +1,5 @@
 # mypy: ignore-errors
-"""The digest as a Triton kernel. Only `device_digest.py` imports this, as Triton may be missing."""
+"""The digest as a Triton kernel. Import it only for a launch, as Triton may be missing."""
 
 import triton
 import triton.language as tl
@@ -46,10 +46,15 @@ def _scrambled_sums(first, words, key):
     for start in range(0, words, _ROW_WORDS):
         index = start + tl.arange(0, _ROW_WORDS)
         row = tl.load(first + index, mask=index < words, other=0)
-        weights = (key + 2 * index) * _MULTIPLIER
-        weights = (weights ^ (weights >> 29)) * _MULTIPLIER
-        weights = (weights ^ (weights >> 32)) | 1
+        weights = scrambled(key + 2 * index)
         sums += row.to(tl.int64) * weights
         floats = row.to(tl.float32, bitcast=True)
         signed += tl.where(weights.to(tl.int32) < 0, -floats, floats)
     return tl.sum(sums), tl.sum(signed)
+
+
+@triton.jit
+def scrambled(weights):
+    weights = weights * _MULTIPLIER
+    weights = (weights ^ (weights >> 29)) * _MULTIPLIER
+    return (weights ^ (weights >> 32)) | 1

@@ -35,8 +35,8 @@ def tensors_for(
     if type(optimizer) not in (optim.Adam, optim.AdamW) or held.keys() != set(_ENTRIES):
         return None
     tensors, shape = [parameter, *(held[key] for key in _ENTRIES)], local(parameter).shape
-    forms = [(it.is_cpu, it.dtype, it.shape) for it in map(local, tensors)]
-    is_usual = forms == [(True, torch.float32, it) for it in (shape, shape, shape, ())]
+    forms = [(it.device, it.dtype, it.shape) for it in map(local, tensors)]
+    is_usual = forms == [(parameter.device, torch.float32, it) for it in (shape, shape, shape, ())]
     return tensors if is_usual else None
 
 

@@ -9,10 +9,12 @@ another. So clipping, the digests and an unfused optimizer's many operators read
     digest before ─► clip a copy of the gradient ─► the optimizer ─► digest after
 
 The gradients are only read there, because the disk and the standbys are still reading that sum.
-The usual case on a CPU, Adam in float32, needs no batches: see `one_pass`.
+The usual case on a CPU, Adam in float32, needs no batches: see `one_pass`. On a GPU
+`FusedUpdate` does the same.
 """
 
 import inspect
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
@@ -24,9 +26,12 @@ from torch import Tensor, nn, optim
 from torch.optim import Optimizer
 
 from spareline import _native
+from spareline.encoding.tensors import to_device
+from spareline.fused import adam
 from spareline.layout import local, local_piece, local_pieces
 from spareline.pytorch import torch_compat
 from spareline.state import digest
+from spareline.state.digest import Pending
 from spareline.state.state import State
 from spareline.training.one_pass import OnePass, tensors_for
 
@@ -46,9 +51,9 @@ _VECTOR_FLOATS = 64
 
 class Digests(NamedTuple):
     #: That of the weights and the moments together.
-    before: int = 0
-    weights_after: int = 0
-    moments_after: int = 0
+    before: Pending = Pending()
+    weights_after: Pending = Pending()
+    moments_after: Pending = Pending()
 
 
 class _Piece(NamedTuple):
@@ -181,6 +186,10 @@ class PreparedUpdate:
         return self._is_on_cpu
 
     @property
+    def clips_in_place(self) -> bool:
+        return not self._is_on_cpu
+
+    @property
     def needs_no_memory(self) -> bool:
         groups = (group for each in self._optimizers for group in each.param_groups)
         return not self._other_types and all(group.get("fused") for group in groups)
@@ -223,7 +232,7 @@ class PreparedUpdate:
         # A cache of the weights in another type may go by this count.
         torch.autograd.graph.increment_version(self._uncounted)
         sweep.reach(next(numbers))
-        return Digests(*map(sum, zip(sweep.end(), *digests, strict=True)))
+        return Digests(*(Pending(sum(it)) for it in zip(sweep.end(), *digests, strict=True)))
 
     def _cut_group(self, optimizer: Optimizer, nth: int) -> Iterator[_Piece]:
         """Also makes the group's `OnePass`."""
@@ -284,20 +293,78 @@ class PreparedUpdate:
             yield batch
 
 
+class FusedUpdate:
+    """Stands in for a `PreparedUpdate` on a GPU, if `fused.adam` can step every trained tensor."""
+
+    takes_digests, clips_in_place, needs_no_memory = True, False, True
+
+    def __init__(
+        self,
+        optimizers: Sequence[Optimizer],
+        groups: Mapping[tuple[Optimizer, int], Mapping[int, adam.Member]],
+        state: State,
+    ) -> None:
+        self._optimizers, self._device = optimizers, state.device
+        self._kernels = {at: adam.FusedAdam(it, state.device) for at, it in groups.items()}
+        weights = [it for name, it in state.trained.items() if name in state.parameters]
+        self._uncounted = list({id(it): it for it in (*weights, *local_pieces(weights))}.values())
+
+    @classmethod
+    def of(
+        cls, optimizers: Sequence[Optimizer], parameters: Sequence[Tensor], state: State
+    ) -> "FusedUpdate | None":
+        if not adam.is_used(optimizers, state.device):
+            return None
+        numbers = {id(parameter): number for number, parameter in enumerate(parameters)}
+        names = {id(tensor): name for name, tensor in state.trained.items()}
+        groups: dict[tuple[Optimizer, int], dict[int, adam.Member]] = defaultdict(dict)
+        for optimizer in optimizers:
+            for nth, group in enumerate(optimizer.param_groups):
+                for each in (it for it in group["params"] if id(it) in numbers):
+                    tensors = tensors_for(optimizer, each, optimizer.state.get(each, {})) or []
+                    member = [(names.pop(id(it)), local(it)) for it in tensors]
+                    groups[optimizer, nth][numbers[id(each)]] = member
+        return None if names else cls(optimizers, groups, state)
+
+    def typed(self, floats: Sequence[Tensor]) -> Sequence[Tensor]:
+        return floats
+
+    def covers(self, _: Sequence[float]) -> bool:
+        return True
+
+    def has_torchs_bits(self) -> bool:
+        return adam.is_used(self._optimizers, self._device)
+
+    def run(
+        self, gradients: Sequence[Tensor], flags: Sequence[float], factor: Tensor | None
+    ) -> Digests:
+        scale = to_device(1.0 if factor is None else factor, self._device)
+        digests = torch.zeros(len(Digests._fields), dtype=torch.int64, device=self._device)
+        for (optimizer, nth), kernel in self._kernels.items():
+            with _stepping(optimizer):
+                kernel.step(optimizer.param_groups[nth], gradients, flags, scale, digests)
+        torch.autograd.graph.increment_version(self._uncounted)
+        return Digests(*(Pending(0, (each,)) for each in digests))
+
+
+Prepared = PreparedUpdate | FusedUpdate
+
+
 class Preparation:
-    """Keeps a `PreparedUpdate` for as long as it holds."""
+    """Keeps an update for as long as it holds."""
 
     def __init__(self, optimizers: Sequence[Optimizer], state: State) -> None:
         self._optimizers, self._state = optimizers, state
         self._uses_one_pass = True
+        adam.is_used(optimizers, state.device)  # An update has no time to compile that.
         self.forget()
 
     def forget(self) -> None:
         """Lets go of the tensors, which are about to be replaced."""
         self._made_for: object = None
-        self._update: PreparedUpdate | None = None
+        self._update: Prepared | None = None
 
-    def update(self, parameters: Sequence[Tensor], *, is_in_place: bool) -> PreparedUpdate | None:
+    def update(self, parameters: Sequence[Tensor], *, is_in_place: bool) -> Prepared | None:
         """`None` if only `optimizer.step()` will do. `is_in_place` is as for `State.digest`."""
         memory = self._state.trained_memory(is_in_place=is_in_place)
         groups = [group for each in self._optimizers for group in each.param_groups]
@@ -313,8 +380,11 @@ class Preparation:
         return self._update
 
     @torch.inference_mode(False)
-    def _make(self, parameters: Sequence[Tensor]) -> PreparedUpdate:
+    def _make(self, parameters: Sequence[Tensor]) -> Prepared:
         optimizers, uses_one_pass = self._optimizers, self._uses_one_pass
+        if fused := FusedUpdate.of(optimizers, parameters, self._state):
+            return fused
+        uses_one_pass &= self._state.device.type == "cpu"
         return PreparedUpdate(optimizers, parameters, self._state, uses_one_pass=uses_one_pass)
 
     def _is_possible(self, parameters: Sequence[Tensor]) -> bool:
