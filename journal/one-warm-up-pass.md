@@ -2,7 +2,7 @@
 
 Every new process ran all checks of the script, in seven passes for the benchmarks' script. On [48 machines](the-second-table.md) passes took 14 to 16 s of a launch's 22 to 26 s, and of a power cut's 29 s.
 
-Now the log keeps a *verdict* for each check that needs further passes, under a digest of that check's inputs. [ERRORS.md](../docs/ERRORS.md#each-check-runs-once-for-the-run) has the rules.
+Now the log keeps a *verdict* for each check that needs further passes, under a digest of that check's inputs. [ERRORS.md](../docs/ERRORS.md#each-check-runs-once-for-the-job) has the rules.
 
 ## What it gains
 
@@ -52,6 +52,21 @@ The gradient of the process's own first pass is part of the key too. It covers w
 A verdict of noise widens the tolerance of every later comparison, so it counts only when two groups have given it.
 
 The key does not cover a change that leaves that gradient alone and is kept only in a library's object, in a file that the pass opens, or in a compiled library of the same size and version.
+
+## No verdict outlasts its job
+
+At first the log kept the verdicts through a pre-emption and a power cut. But between two jobs people edit the batch file and the files of settings, and the key misses a library's globals, the variables that only a library names,
+and the files that the step opens. A job that the release refused could then train. `test_no_verdict_outlasts_its_job` has such a script.
+
+| Option | Why not |
+|---|---|
+| Trace the first pass, and add what each function that ran has named | It misses what only a check's pass reaches, class attributes, native readers and compiled regions. It would be one more guess about scripts. |
+| Add the plain globals of all loaded libraries | Some differ in every process, such as a session's ID, so the gain would vanish without a sign. |
+| Drop the logged verdicts at a restore | The new processes ask before that entry exists. |
+| **Keep them only in the leader's memory, until its last live host has gone** | Chosen. It needs no knowledge of the script, and deletes the table in the run state. |
+
+The price is that a restart of the whole job is a first launch again, with three more passes on its longest path. The power cut in the table above no longer gains what it shows. A change of leader costs the next new process all of its checks.
+Within one job the key is all there is, so a spare that differs in one of those three ways is still not checked again.
 
 ## What a process needed its further passes for
 

@@ -1,4 +1,4 @@
-"""The checks that take further warm-up passes run once for the run, but again for new inputs."""
+"""The checks that take further warm-up passes run once for the job, but again for new inputs."""
 
 import json
 import shutil
@@ -32,7 +32,8 @@ class Bench:
         (folder / "settings.json").write_text(json.dumps(self.settings | settings))
         (folder / "data.json").write_text(json.dumps(data))
         for file in folder / "verdicts_helper.py", libraries / "verdicts_library.py":
-            file.write_text(f"def syncs():\n    return {int(edited == file.stem)}\n")
+            result = f"{int(edited == file.stem)} or os.getenv('SYNC_IN_{file.stem[9:].upper()}')"
+            file.write_text(f"import os\ndef syncs():\n    return {result}\n")
 
     def start(self, *flags: str, variable: str = "UNREAD", **edits: object) -> str:
         self.write(host := f"new-{len(self.nodes.processes)}", **edits)
@@ -102,33 +103,40 @@ def test_a_flaw_that_only_the_second_pass_shows_is_refused_again(lab):
 
 
 @pytest.mark.parametrize("ranks", [1, 2])
-def test_verdicts_outlast_a_power_cut(lab, ranks):
+def test_a_verdict_holds_for_a_restarted_group(lab, ranks):
     """Group 1's second pass then has the batch 1 after the batch 0, which is no count of passes."""
-    bench = Bench(lab, {"sharded": ranks > 1}, hosts_per_group=ranks)
+    bench = Bench(lab, {"sharded": ranks > 1}, hosts_per_group=ranks, min_groups=1)
     nodes = bench.nodes
     bench.write("script")
     nodes.start(*nodes.hosts)
     nodes.reach(3, 120)
-    # The leader logs them within a second.
-    wait(lambda: any(b"differing" in it.read_bytes() for it in files_of(nodes)), 30)
-    before = {it: bench.passes(it) for it in nodes.hosts}
-    nodes.kill(*nodes.hosts)
-    step = nodes.step()
-    nodes.restart("c0")
-    assert wait(lambda: nodes.status().get("current"), 60)
-    nodes.start(*nodes.hosts)
+    before = {it: bench.passes(it) for it in nodes.hosts[ranks:]}
+    nodes.kill(*before)
+    nodes.start(*before)
 
-    def have_all_warmed_up() -> bool:
+    def has_trained_again() -> bool:
         """The first hosts to return may get other ranks, and no launcher restarts them here."""
         ended = (it for it in nodes.hosts if not nodes.is_running(it))
         nodes.start(*(it for it in ended if "this process must start over" in nodes.log(it)))
-        return nodes.step() >= step + 3 and all(bench.passes(it) > before[it] for it in before)
+        has_warmed_up = all(bench.passes(it) > before[it] for it in before)
+        return has_warmed_up and len(nodes.status()["participants"]) == 2
 
-    assert wait(have_all_warmed_up, 120), nodes.says()
-    # The main group may also repeat what follows the last step.
-    assert sorted(bench.passes(it) - before[it] for it in nodes.hosts)[:ranks] == [1] * ranks
+    assert wait(has_trained_again, 120), nodes.says()
+    nodes.reach(nodes.step() + 3, 120)
+    assert [bench.passes(it) - before[it] for it in before] == [1] * ranks
     assert all(map(nodes.is_running, nodes.hosts))
 
 
-def files_of(nodes: Nodes) -> list[Path]:
-    return [it for it in nodes.folder("c0").rglob("*") if it.is_file()]
+@pytest.mark.parametrize("has_coordinator_survived", [False, True])
+def test_no_verdict_outlasts_its_job(lab, has_coordinator_survived):
+    """Only a library names the variable, so the key of the verdicts stays the same."""
+    bench = Bench(lab, {})
+    nodes = bench.nodes
+    bench.write("script")
+    nodes.start(*nodes.hosts)
+    nodes.reach(3, 120)
+    nodes.kill(*nodes.hosts)
+    if not has_coordinator_survived:
+        nodes.restart("c0")
+    assert wait(lambda: nodes.status().get("current"), 60)
+    assert bench.outcome(bench.start(variable="SYNC_IN_LIBRARY")) == REFUSED

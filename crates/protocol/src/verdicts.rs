@@ -1,7 +1,7 @@
 //! How processes share the results of the checks that a training script gets in its warm-up.
 //!
-//! A *verdict* says that one check has passed. Its key is a digest of the check's name and of all
-//! its inputs, so it never goes out of date. Only the trainer can read its text.
+//! A *verdict* says that one check has passed. Its key is a digest of the check's name and of
+//! its inputs. It holds for one job, and only the trainer can read its text.
 
 use std::time::Duration;
 

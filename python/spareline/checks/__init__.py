@@ -3,7 +3,7 @@
 - `observer` is what the loop sees. It hands each event to the checks that need it.
 - `requests` says which extra passes a check may ask for.
 - `warmup`, `probes`, `world_probes` and `doubling` test the body in passes that are thrown away.
-  `verdicts` and `repeat` run those passes once for the whole run, and again for other `inputs`.
+  `verdicts` and `repeat` run those passes once for the whole job, and again for other `inputs`.
 - `body`, `gradient_edits`, `stray_writes` and `unsaved_tensors` watch the passes that train.
   `gradient_access` tells which gradients the script holds.
 - `unsaved_variables` watches the script's variables. `syntax`, `scopes`, `variables`, `flows`,

@@ -37,7 +37,7 @@ class Repeat:
         self._known = verdicts.look_up([self._exact, *self._noisy])
 
     def take_over(self) -> bool:
-        """Returns whether the log has a verdict that holds for this group."""
+        """Returns whether the leader has a verdict that holds for this group."""
         is_exact = self._exact in self._known
         keys = [self._exact] if is_exact else self._noisy
         if not all(it in self._known and (is_exact or self._is_close(it)) for it in keys):

@@ -1,6 +1,6 @@
-"""Runs each check of the warm-up once for the whole run, and not once in every process.
+"""Runs each check of the warm-up once for the whole job, and not once in every process.
 
-A *verdict* says that a check has passed, and the run's log keeps it under a digest of the check's
+A *verdict* says that a check has passed, and the leader keeps it under a digest of the check's
 inputs. A refusal leaves none, so every process of a wrong script runs that check and is refused.
 Without a leader, a process runs all checks itself.
 

@@ -41,7 +41,6 @@ impl Leader {
                 .or_else(|| self.end_round(run_state))
                 .or_else(|| self.while_the_round_lasts(run_state))
                 .or_else(|| self.observations.propose())
-                .or_else(|| self.shared_checks.propose(self.shared.clock.now(), run_state))
                 .or_else(|| self.health_checks.propose(self.shared.context(run_state).view())),
         })
     }

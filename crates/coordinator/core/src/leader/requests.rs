@@ -105,12 +105,8 @@ impl Leader {
         self.shared.hosts.note_section(self.shared.clock.now(), run_state, link, report);
     }
 
-    pub(crate) fn on_verdicts(
-        &mut self,
-        run_state: &RunState,
-        it: VerdictRequest,
-    ) -> VerdictAnswer {
-        self.shared_checks.answer(self.shared.clock.now(), run_state.verdicts(), it)
+    pub(crate) fn on_verdicts(&mut self, it: VerdictRequest) -> VerdictAnswer {
+        self.shared_checks.answer(self.shared.clock.now(), it)
     }
 
     /// Records that the job of a host that waits to join was started after this entry.

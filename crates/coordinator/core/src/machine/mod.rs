@@ -123,9 +123,9 @@ impl Coordinator {
         self.leadership.as_ref()?.leader.as_ref()
     }
 
-    /// `None` unless this coordinator leads. New verdicts go into the log at a later wake.
+    /// `None` unless this coordinator leads.
     pub fn share_checks(&mut self, request: VerdictRequest) -> Option<VerdictAnswer> {
-        self.leading().map(|(leader, run_state)| leader.on_verdicts(run_state, request))
+        self.leading().map(|(leader, _)| leader.on_verdicts(request))
     }
 
     /// When the runtime must next pass [`Event::Wake`].

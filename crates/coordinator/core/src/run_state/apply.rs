@@ -201,7 +201,6 @@ impl RunState {
             Entry::Inexact(it) if it.step == self.position.next() => self.note_impasse(it, out),
             Entry::Waited(time) => self.rollbacks.waited = time,
             Entry::StartStep(updates) => self.plan.start_step = updates,
-            Entry::Verdicts(all) => all.into_iter().for_each(|it| self.verdicts.add(it.0, it.1)),
             Entry::MissedEarlier(missed) => self.plan.missed_earlier = missed,
             Entry::StateSurvived => self.note_surviving_state(),
             Entry::RetrySum(step) => self.stored_sums.try_again(step),
@@ -242,6 +241,7 @@ impl RunState {
             | Entry::Inexact(_)
             | Entry::RollBack { .. }
             | Entry::NextPasses(..)
+            | Entry::Verdicts(_)
             | Entry::BeginTransfer(_)
             | Entry::Restore { .. } => {}
         }

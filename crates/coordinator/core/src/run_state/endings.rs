@@ -213,10 +213,6 @@ impl RunState {
         if !(is_stopped && self.is_job_ending()) {
             self.endings.ended_by = Some(self.log_id);
         }
-        // People edit settings before they resume a run, and a verdict's inputs may lack some.
-        if !(is_stopped && self.is_preempted()) {
-            self.verdicts = Default::default();
-        }
         (self.endings.stop_after, self.endings.is_suspended) = (None, false);
         self.endings.deadline = None;
     }

@@ -227,7 +227,7 @@ pub enum Entry {
     MissedEarlier(Vec<u64>),
     /// See [`spareline_protocol::Report::start_step`].
     StartStep(u64),
-    /// The training script has passed these checks of its warm-up.
+    /// Only stored logs have this, and it changes nothing.
     Verdicts(spareline_protocol::Verdicts),
 }
 

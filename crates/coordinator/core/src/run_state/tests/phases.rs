@@ -111,19 +111,6 @@ fn a_request_to_finish_has_its_way_if_an_operator_stops_the_run_in_that_step() {
 }
 
 #[test]
-fn verdicts_outlast_a_preemption_but_no_other_stop() {
-    let stop = Entry::Hold { after: Step(1), then_stop: true };
-    for (entry, kept) in [(Entry::Preempt(Step(1)), 1), (stop, 0)] {
-        let mut run_state = training();
-        append(&mut run_state, Entry::Verdicts(vec![(Digest(1), String::new())]));
-        append(&mut run_state, entry);
-        step(&mut run_state, 0);
-        append(&mut run_state, Entry::Stop { main_group: None, with_result: set(&[]) });
-        assert_eq!(run_state.verdicts().to_vec().len(), kept);
-    }
-}
-
-#[test]
 fn only_the_last_replayed_step_may_ask_to_stop() {
     let mut run_state = training();
     (0..2).for_each(|digest| drop(step(&mut run_state, digest)));
