@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::staging::{FOR_GOOD, at_step, holder};
-use spareline_protocol::{NeedsGroup, Step, StoredSumsMode};
+use spareline_protocol::{Command, NeedsGroup, Step, StoredSumsMode};
 use spareline_sim::{Disk, Fault, Shape, World};
 
 const GRADIENT_BYTES: u64 = 3_200_000;
@@ -96,6 +96,18 @@ fn a_return_that_cannot_finish_costs_little_and_raises_a_warning() {
     let outcome = watch(&mut world, secs(200));
     assert!(outcome.steps > 140 && outcome.longest_step < secs(30), "{outcome:?}");
     assert!(world.warnings().iter().any(|it| it.contains("the return of g3")));
+}
+
+#[test]
+fn a_drain_whose_spare_cannot_keep_up_raises_a_warning_that_names_the_spare() {
+    let mut world = at_step(shape(60.0, 3, 24), 0, 6);
+    world.command(Command::Drain { host: world.name(holder(&world, "g3r0")).into() });
+    assert_eq!(world.run_for(secs(200)), Ok(()));
+    let assignments = world.run_state().unwrap().assignments();
+    let spare = &assignments.host(*assignments.replacements().values().next().unwrap()).name;
+    let is_named =
+        |it: &String| it.starts_with("a replacement in g3") && it.contains(spare.as_str());
+    assert!(world.warnings().iter().any(is_named), "{:?}", world.warnings());
 }
 
 /// The transfer takes up to five seconds, where it may take two.

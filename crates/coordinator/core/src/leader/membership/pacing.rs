@@ -113,26 +113,29 @@ impl Pacing {
         self.returns.get(&group).map_or(Duration::ZERO, |it| it.spent)
     }
 
-    /// One for each absent group whose return does not advance.
+    /// One for each absent group, and each group's replacements, whose return does not advance.
     pub fn warnings(&self, view: View) -> Vec<String> {
         let (steps, waits) = STUCK_AFTER;
         let limit = view.timing().step.get() * steps + view.timeouts().late_max * waits;
-        let describe = |group| {
-            let Progress { permille, reached_at, .. } = self.returns.get(&group)?.best?;
+        let describe = |(&group, it): (&GroupId, &Return)| {
+            let Progress { permille, reached_at, .. } = it.best?;
             let still_for = view.timing().step_began_at.saturating_sub(reached_at);
-            let host = view.members(group).min_by_key(|&it| received_permille(view, it))?;
+            let hosts = returning_hosts(view, group)?.into_iter();
+            let host = hosts.min_by_key(|&it| received_permille(view, it))?;
+            let is_at_work = view.run_state.participants().contains(group);
+            let what = if is_at_work { "a replacement in" } else { "the return of" };
             let name = &view.run_state.assignments().host(host).name;
             (still_for > limit).then(|| {
                 format!(
-                    "the return of {group} has not got beyond {}% of the state for {} s; check the \
+                    "{what} {group} has not got beyond {}% of the state for {} s; check the \
                      network of {name}, which must carry a gradient in each step, or run `spareline \
-                     hold`, and `spareline resume` once the group has the state",
+                     hold`, and `spareline resume` once it has the state",
                     permille / 10,
                     still_for.as_secs()
                 )
             })
         };
-        view.absent_groups().filter(|_| !view.is_paused()).filter_map(describe).collect()
+        self.returns.iter().filter(|_| !view.is_paused()).filter_map(describe).collect()
     }
 }
 
@@ -144,18 +147,25 @@ impl Return {
     }
 }
 
+/// The replacements of a group that is at work, or else the hosts that speak for it, if it has all its hosts.
+fn returning_hosts(view: View, group: GroupId) -> Option<Vec<HostId>> {
+    let assignments = view.run_state.assignments();
+    if view.run_state.participants().contains(group) {
+        let replacements = assignments.replacements().iter();
+        Some(replacements.filter(|(slot, _)| slot.group == group).map(|(_, &host)| host).collect())
+    } else {
+        assignments
+            .members(group)
+            .iter()
+            .all(Option::is_some)
+            .then(|| view.speakers(group).collect())
+    }
+}
+
 /// The last step that may commit before the group's returning hosts have got further. `None` if a wait
 /// would not help, because something else keeps the group out or the host that lags is not at work.
 fn bearable_step(view: View, group: GroupId) -> Option<Step> {
-    let assignments = view.run_state.assignments();
-    let hosts: Vec<_> = if view.run_state.participants().contains(group) {
-        let replacements = assignments.replacements().iter();
-        replacements.filter(|(slot, _)| slot.group == group).map(|(_, &host)| host).collect()
-    } else if assignments.members(group).iter().all(Option::is_some) {
-        view.speakers(group).collect()
-    } else {
-        return None;
-    };
+    let hosts = returning_hosts(view, group)?;
     if !hosts.iter().all(|&host| is_returning(view, host)) {
         return None;
     }
@@ -190,22 +200,21 @@ fn is_catching_up(view: View, host: HostId) -> bool {
     }
 }
 
-/// The best that an absent group's return has reached. One that could be admitted starts afresh.
+/// The best that a return has reached. One that could be admitted starts afresh.
 fn progress(view: View, group: GroupId, best: Option<Progress>) -> Option<Progress> {
-    let group_version = view.run_state.assignments().group_version(group);
-    let best = best.filter(|it| it.group_version == group_version);
-    let has_begun = best.is_some() || view.is_every_rank(group, |it| is_returning(view, it));
-    let is_kept_out = |host| view.is_quarantined(host) || view.is_leaving(host);
-    if !has_begun
-        || view.run_state.participants().contains(group)
-        || view.members(group).any(is_kept_out)
-    {
+    let hosts = returning_hosts(view, group)?;
+    let hosts = || hosts.iter().copied();
+    let group_version = hosts().filter_map(|it| view.run_state.group_version_of(it)).max()?;
+    let assigned_at = hosts().map(|it| view.session(it).assigned_at).max()?;
+    let best = best.filter(|it| it.group_version == group_version && it.reached_at >= assigned_at);
+    let has_begun = best.is_some() || hosts().all(|it| is_returning(view, it));
+    if !has_begun || hosts().any(|it| view.is_quarantined(it) || view.is_leaving(it)) {
         return None;
     }
     let is_near =
         |host| view.holding(host).is_some_and(|it| it.step.next() >= view.run_state.position());
-    let permille = view.members(group).map(|host| received_permille(view, host)).min()?;
-    let stands = best.filter(|it| it.permille >= permille && !view.members(group).all(is_near));
+    let permille = hosts().map(|host| received_permille(view, host)).min()?;
+    let stands = best.filter(|it| it.permille >= permille && !hosts().all(is_near));
     stands.or(Some(Progress { group_version, permille, reached_at: view.now }))
 }
 
