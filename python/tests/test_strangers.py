@@ -23,7 +23,12 @@ from cluster import PATIENCE_S, SPARELINE, Cluster, SecuredCluster
 from spareline import _native
 from spareline._native import Peer
 from spareline.host import master_store
-from spareline.host.connection import Connection, _confine_torch_distributed, host_file
+from spareline.host.connection import (
+    Connection,
+    _confine_torch_distributed,
+    has_gloo_its_own_network,
+    host_file,
+)
 from spareline.host.tcp_store import StoreServer
 from spareline.parallel.backends import Backends, Gloo
 from spareline.parallel.connections import Connections
@@ -320,6 +325,27 @@ def test_credentials_alone_do_not_open_torch_distributed(secured, monkeypatch, c
     is_given = consent == "SPARELINE_TRUSTED_NETWORK"
     with pytest.raises(OSError if is_given else spareline.BadInputError, match=r"192\.0\.2\.1"):
         Connection(0, [], None)
+
+
+@pytest.mark.parametrize(
+    ("ip", "named", "is_own"),
+    [
+        ("192.0.2.1", "ib0", True),
+        ("192.0.2.1", "ib0,eth0", False),
+        ("192.0.2.1", "", False),
+        ("127.0.0.1", "ib0", False),
+        ("0.0.0.0", "ib0", False),
+    ],
+)
+def test_gloo_has_its_own_network_if_the_host_listens_on_another(monkeypatch, ip, named, is_own):
+    monkeypatch.setattr(
+        _native, "addresses_of", lambda it: [ip_address("192.0.2.1")] * ("eth0" in it)
+    )
+    variables = {"COORDINATORS": "127.0.0.1:1", "DIR": "unused", "LISTEN": f"{ip}:0"}
+    for name, value in variables.items():
+        monkeypatch.setenv(f"SPARELINE_{name}", value)
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", named)
+    assert has_gloo_its_own_network() == is_own
 
 
 @pytest.mark.parametrize(

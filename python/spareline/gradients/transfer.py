@@ -40,7 +40,7 @@ from spareline.parallel.communicator import PeerLostError
 from spareline.process.background import exiting, in_background
 from spareline.state.state import State
 
-#: Gloo uses the same links as a resync in chunks, for which no step waits. So there it only costs.
+#: Where Gloo shares its links with a resync in chunks, for which no step waits, it only costs.
 TRANSFER_BACKENDS = {"nccl"}
 _POLL_S = 0.02
 _ALIGNMENT_BYTES = 16

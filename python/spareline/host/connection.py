@@ -68,6 +68,14 @@ def host_options() -> _native.Options:
     )
 
 
+def has_gloo_its_own_network() -> bool:
+    """Whether Gloo is told to use other interfaces than the one at which hosts are reached."""
+    if not (named := os.environ.get("GLOO_SOCKET_IFNAME")):
+        return False
+    ip = ip_address(setting("ADVERTISE") or host_options().listen_ip())
+    return not (ip.is_loopback or ip.is_unspecified or ip in _native.addresses_of(named.split(",")))
+
+
 class Connection:
     def __init__(
         self,
