@@ -23,18 +23,21 @@ out = Path(sys.argv[1])
 transfer.TRANSFER_BACKENDS.add("gloo")
 gather._WINDOW_BYTES = 400_000
 usual_gather, usual_all_reduce, fault = Gradients.gather, Lane.all_reduce, []
+steps = {}
 
 
 def noted_gather(self, roster, share):
-    step, taken = roster.round[2], out / f"{os.getpid()}.struck"
+    # A generation gathers each step once, beginning with that of its first round.
+    generation, taken = roster.round[1], out / f"{os.getpid()}.struck"
+    step = steps[generation] = max(steps.get(generation, 0) + 1, roster.round[2])
     with suppress(FileNotFoundError):
         is_after_check = roster.connected_in < roster.round[1]
         fault.append(
             (out / f"{'last' if is_after_check else step}.fault").rename(taken).read_text()
         )
-    done = usual_gather(self, roster, share)
+    is_struck, done = bool(fault), usual_gather(self, roster, share)
     with open(out / "gathers.jsonl", "a") as file:
-        file.write(f"[{step}, {int(isinstance(done, Done.Gathered))}]\n")
+        file.write(f"{[generation, step, int(is_struck), int(isinstance(done, Done.Gathered))]}\n")
     return done
 
 

@@ -227,8 +227,11 @@ def test_a_replay_on_gpus_gathers_its_sums_over_nccl(cluster: Cluster):
     cluster.launch(options, *script)
     cluster.until("a new step had committed", lambda: max(cluster.commits()) > last + 1)
     cluster.stop()
-    gathered = {step for step, is_whole in lines(cluster.out / "gathers.jsonl") if is_whole}
-    assert gathered >= {2, 4, 6} and 3 not in gathered
+    gathers = lines(cluster.out / "gathers.jsonl")
+    gathered = {(generation, step) for generation, step, _, is_whole in gathers if is_whole}
+    struck = {(generation, step) for generation, step, is_struck, _ in gathers if is_struck}
+    assert {it[1] for it in gathered} >= {2, 4, 6} and {it[1] for it in struck} == {3}
+    assert gathered.isdisjoint(struck)
     assert all(len(found) == 1 for found in digests(cluster).values())
 
 

@@ -75,8 +75,11 @@ def test_a_replay_gathers_its_sums_and_does_without_that_after_any_fault(cluster
     cluster.launch(options, *script)
     cluster.train(groups=3)
     cluster.stop()
-    gathered = {step for step, is_whole in lines(cluster.out / "gathers.jsonl") if is_whole}
-    assert gathered >= {4, 6, 8, 14} and gathered.isdisjoint({5, 15})
+    gathers = lines(cluster.out / "gathers.jsonl")
+    gathered = {(generation, step) for generation, step, _, is_whole in gathers if is_whole}
+    struck = {(generation, step) for generation, step, is_struck, _ in gathers if is_struck}
+    assert {it[1] for it in gathered} >= {4, 6, 8, 14} and {it[1] for it in struck} >= {5, 15}
+    assert gathered.isdisjoint(struck)
     assert not list(cluster.out.glob("*.fault")) and not cluster.events("plan")
     assert len(cluster.events("fenced", "c0")) == 1
     assert all(len(found) == 1 for found in digests(cluster).values())

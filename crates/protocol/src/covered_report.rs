@@ -23,7 +23,7 @@ impl Report {
         let waits_for = Some(Blocker::Leader);
         let activity =
             Activity { waits_for, collectives, group_version, times, ..Activity::default() };
-        let held = Some((Step(vote.step.0.saturating_sub(1)), vote.step));
+        let held = Some((Step(vote.step.0.saturating_sub(1)), vote.reach()));
         self.advance(Standing { held, computed: Some(vote.step) }, activity, Some(vote.digest));
     }
 

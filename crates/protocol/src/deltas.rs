@@ -111,6 +111,7 @@ struct RoundWithoutLists {
     #[serde(skip)]
     dealt: Vec<DealtBatch>,
     sum: SumHandling,
+    later_sums: Vec<crate::StoredSum>,
     failed_disks: FailedDisks,
     has_lacked_disk: bool,
     uses_backend: bool,

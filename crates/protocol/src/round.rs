@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DEPUTIES, Digest, FailedDisks, Generation, GroupId, GroupSet, Owed, RestoreId, Step,
+    DEPUTIES, Digest, FailedDisks, Generation, GroupId, GroupSet, Owed, RestoreId, Step, StoredSum,
     SumHandling, Transfer, Zones,
 };
 
@@ -59,6 +59,9 @@ pub struct Round {
     pub dealt: Vec<DealtBatch>,
     /// Whether the sum is computed or loaded, and whether it is stored.
     pub sum: SumHandling,
+    /// If it is loaded, the stored sums of the steps that follow. Hosts fetch those ahead, and the commit
+    /// may replay as many of them as every host has.
+    pub later_sums: Vec<StoredSum>,
     /// The disks that the stripes of the sum avoid. They change only with `generation`.
     pub failed_disks: FailedDisks,
     /// Whether the run has had to wait for a disk, so that sums may use some of the checkpoints' room.

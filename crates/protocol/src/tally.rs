@@ -39,6 +39,15 @@ pub struct Vote {
     pub has_transferred: bool,
     /// Whether most of the sum has stayed on the host's device, so that no peer can fetch it.
     pub is_sum_partial: bool,
+    /// In a replay, how many of the round's [later sums](crate::Round::later_sums) the host has too.
+    pub later_sums: u8,
+}
+
+impl Vote {
+    /// The last step whose sum the host has.
+    pub fn reach(&self) -> Step {
+        Step(self.step.0.saturating_add(self.later_sums.into()))
+    }
 }
 
 /// The votes of one section's ranks in one round, as they come in.
@@ -134,15 +143,27 @@ pub struct Tally {
     pub has_transferred: bool,
     /// Whether any has [`Vote::is_sum_partial`].
     pub is_sum_partial: bool,
+    /// The fewest [`Vote::later_sums`].
+    pub later_sums: u8,
 }
 
 impl Tally {
     fn of(rank: Rank, vote: &Vote) -> Self {
-        let &Vote { ref times, stop_asked_in, has_transferred, is_sum_partial, .. } = vote;
+        let &Vote { ref times, stop_asked_in, has_transferred, is_sum_partial, later_sums, .. } =
+            vote;
         let (took, excused) = (times.took(), times.excused());
         let slowest = (took - excused - times.get(StepPhase::Collectives), rank);
         let losses = vote.loss.map_or((0.0, 0), |loss| (loss.into(), 1));
-        Self { slowest, took, excused, losses, stop_asked_in, has_transferred, is_sum_partial }
+        Self {
+            slowest,
+            took,
+            excused,
+            losses,
+            stop_asked_in,
+            has_transferred,
+            is_sum_partial,
+            later_sums,
+        }
     }
 
     /// The tally of the ranks of both.
@@ -155,6 +176,7 @@ impl Tally {
             stop_asked_in: self.stop_asked_in.max(other.stop_asked_in),
             has_transferred: self.has_transferred && other.has_transferred,
             is_sum_partial: self.is_sum_partial || other.is_sum_partial,
+            later_sums: self.later_sums.min(other.later_sums),
         }
     }
 }
@@ -222,6 +244,7 @@ mod tests {
             stop_asked_in: (rank == 1).then_some(Step(1)),
             has_transferred: rank != 6,
             is_sum_partial: rank == 3,
+            later_sums: 0,
         }
     }
 

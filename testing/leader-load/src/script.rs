@@ -297,6 +297,7 @@ impl Script {
             stop_asked_in: None,
             has_transferred: false,
             is_sum_partial: false,
+            later_sums: 0,
         };
         self.send(turn, Request::Vote(vote));
     }

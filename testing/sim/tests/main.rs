@@ -28,6 +28,7 @@ mod owed;
 mod pacing;
 mod plan;
 mod refusals;
+mod replays;
 mod restarts;
 mod restores;
 mod return_costs;

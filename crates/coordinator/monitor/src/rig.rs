@@ -92,6 +92,7 @@ impl Rig {
                 loss: Some(2.5),
                 batch_norms: None,
                 fingerprint: Digest(0),
+                later_steps: 0,
                 passes: Vec::new(),
                 transfer: Default::default(),
                 written_sums: Vec::new(),

@@ -107,6 +107,7 @@ pub fn vote(generation: u64, step: u64) -> Vote {
         stop_asked_in: None,
         has_transferred: false,
         is_sum_partial: false,
+        later_sums: 0,
     }
 }
 

@@ -130,7 +130,8 @@ impl World {
             || self.checker.arithmetic_faults > 0
             || self.is_rollback_loop()
             // No replay can help with a step whose update itself goes wrong.
-            || self.checker.bad_updates.contains(&self.checker.position);
+            || self.checker.bad_updates.contains(&self.checker.position)
+            || self.checker.bad_updates.iter().any(|it| cause.starts_with(&format!("replaying step {it} ")));
         if !is_due {
             self.breach(Rule::Rollback, format!("the run halts ({cause}) for no reason"));
         }

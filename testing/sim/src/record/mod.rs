@@ -83,6 +83,8 @@ pub struct Checker {
     pub generation: Generation,
     pub participants: GroupSet,
     pub settled_by: LogId,
+    /// The first step that this entry has settled, which is the one that hosts have voted for.
+    pub voted_step: Step,
     pub votes: BTreeMap<(Generation, Step, Slot), Vote>,
     /// A script's request to stop no longer counts if it was made in this step or before, because
     /// the run has finished there once, or has gone past it and is replaying.

@@ -114,6 +114,7 @@ impl Cluster {
             loss: None,
             batch_norms: None,
             fingerprint: Digest(0),
+            later_steps: 0,
             passes: Vec::new(),
             transfer: Default::default(),
             written_sums: Vec::new(),

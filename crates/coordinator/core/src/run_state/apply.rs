@@ -22,6 +22,18 @@ impl RunState {
     pub fn apply(&mut self, log_id: LogId, entry: Entry) -> Vec<Change> {
         assert!(log_id.index > self.log_id.index, "entries are applied once, in order");
         self.log_id = log_id;
+        match entry {
+            Entry::Commit { vote_result, membership }
+                if vote_result.later_steps > 0 && self.may_commit(&vote_result) =>
+            {
+                let commits = self.commit_for_each_step(vote_result, membership);
+                commits.into_iter().flat_map(|it| self.apply_one(it)).collect()
+            }
+            entry => self.apply_one(entry),
+        }
+    }
+
+    fn apply_one(&mut self, entry: Entry) -> Vec<Change> {
         let (was_idle, connected_in) = (self.is_idle(), self.connected_in);
         let mut changes = self.changes_of(entry);
         self.follow_for_rollbacks(&changes);

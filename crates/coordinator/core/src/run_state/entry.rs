@@ -271,6 +271,9 @@ pub struct VoteResult {
     pub evaluated: Duration,
     /// How far the state transfer to a returning group has come.
     pub transfer: TransferProgress,
+    /// How many of the steps after `step` this commit replays too.
+    #[serde(default)]
+    pub later_steps: u8,
 }
 
 /// What a commit says about the transfer.

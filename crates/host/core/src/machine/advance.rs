@@ -119,7 +119,10 @@ impl Host {
 
     pub(super) fn puts_off_resync(&self) -> bool {
         self.awaits_transfer()
-            || self.reporter.trouble().is_some_and(|it| it.kind == TroubleKind::OffTheLog)
+            || self
+                .reporter
+                .trouble()
+                .is_some_and(|it| matches!(it.kind, TroubleKind::OffTheLog { .. }))
     }
 
     pub(super) fn update_needs_group(&self) -> bool {
@@ -244,9 +247,11 @@ impl Host {
     }
 
     fn vote(&mut self, now: Now) {
+        let has_transferred = self.transfers.has_sent(&self.view);
+        let later_sums = self.stored_sums.loader.later_sums();
         if let (Some(slot), Some(state)) = (self.view.active_slot(), self.slice.verified())
             && let Some(vote) =
-                self.step.cast_vote(now, slot, state.digest, self.transfers.has_sent(&self.view))
+                self.step.cast_vote(now, slot, state.digest, has_transferred, later_sums)
         {
             // A relay sends its batch with the last vote, and a replayed step needs this report too.
             self.send_report(now, false);

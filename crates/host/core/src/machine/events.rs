@@ -15,7 +15,7 @@ use crate::{
     pings::neighbours,
     slice::{Discard, ReceivedChunk, ShardLocations, Slice},
     step::Stage,
-    task::{Done, Layout, Purpose},
+    task::{Done, Layout, Purpose, Sum},
     trainer::{InFlight, Job, Status},
 };
 
@@ -280,11 +280,16 @@ impl Host {
             self.slice.renumber(&self.view, &mut self.out);
             committed = self.view.last_committed();
         }
+        let mut voted_as = None;
         for commit in commits {
             if commit.step == committed.next() && commit.restore == former.restore {
                 committed = commit.step;
-                let staged = self.step.take_committed(&commit);
-                self.hooks.on_commit(&self.view, &commit, staged.as_ref().map(|it| it.0));
+                let staged = self.step.take_committed(&commit).or_else(|| {
+                    let slot = voted_as.filter(|_| commit.generation == former.generation)?;
+                    Some((slot, self.later_sum(slot.rank, &commit)?))
+                });
+                voted_as = staged.as_ref().map(|it| it.0);
+                self.hooks.on_commit(&self.view, &commit, voted_as);
                 let transferred = self.transfers.take_committed(&self.view, &commit);
                 if let Err(reason) =
                     self.slice.on_commit(now, &self.view, commit, first_rank, staged, transferred)
@@ -320,6 +325,13 @@ impl Host {
         for (peer, message, payload) in self.step.begin_round(&self.view, self.slice.layout()) {
             self.on_frame(now, peer, message, payload);
         }
+    }
+
+    /// The sum of a step that a replay has committed along with the one that the host voted for.
+    fn later_sum(&self, rank: Rank, commit: &StepRecord) -> Option<Sum> {
+        let loaded = self.stored_sums.loader.sum_of((commit.restore, commit.step, rank))?;
+        let blocks = self.view.blocks(self.slice.layout()?, rank, commit.participants.len())?;
+        commit.is_loaded.then(|| Sum::whole(blocks.recut(loaded), commit.groups.len() as u32))
     }
 
     /// A message from another host of the lane.

@@ -56,7 +56,7 @@ impl Host {
 
     pub(super) fn report(&self, now: Now) -> Report {
         let holding = self.slice.verified().zip(self.slice.rank()).map(|(state, rank)| {
-            let reach = self.step.vote().map_or(self.slice.sums.reach(state.step), |it| it.step);
+            let reach = self.step.vote().map_or(self.slice.sums.reach(state.step), |it| it.reach());
             Holding {
                 rank,
                 step: state.step,

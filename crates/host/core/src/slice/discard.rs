@@ -1,6 +1,6 @@
 //! Why a host gives up its model state, and what it keeps when it does.
 
-use spareline_protocol::TroubleKind;
+use spareline_protocol::{Step, TroubleKind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Discard {
@@ -28,7 +28,7 @@ pub enum Discard {
     CorruptAfterCompute,
     CorruptBeforeUpdate,
     CorruptWhilePaused,
-    CorruptByLog,
+    CorruptByLog(Step),
 }
 
 impl Discard {
@@ -50,7 +50,7 @@ impl Discard {
             }
             Self::CorruptBeforeUpdate => "the state changed before its update",
             Self::CorruptWhilePaused => "the state changed while the run was paused",
-            Self::CorruptByLog => "the state's digest differs from the one in the log",
+            Self::CorruptByLog(_) => "the state's digest differs from the one in the log",
         }
     }
 
@@ -61,7 +61,7 @@ impl Discard {
             Self::CorruptAfterCompute | Self::CorruptBeforeUpdate | Self::CorruptWhilePaused => {
                 Some(TroubleKind::Corrupt)
             }
-            Self::CorruptByLog => Some(TroubleKind::OffTheLog),
+            Self::CorruptByLog(step) => Some(TroubleKind::OffTheLog { step }),
             _ => None,
         }
     }

@@ -377,7 +377,9 @@ impl Slice {
             State::Empty => false,
             // The run has taken a step, so the seed or the checkpoint is no longer its state.
             State::Seeded | State::Loading(_) => !view.round.loading,
-            State::Verified(verified) => has_missed_commits || is_outrun(verified.step),
+            State::Verified(verified) => {
+                has_missed_commits || is_outrun(verified.step.max(self.sums.last_loaded()))
+            }
             State::Resyncing(resync) => {
                 if !is_applying {
                     resync.restart_if_cheaper(committed);
@@ -663,7 +665,7 @@ impl Slice {
                 // Each commit has the digest of the state that its gradients were computed from.
                 let logged = self.sums.get(step.next()).map(|next| &next.record.digests);
                 if logged.is_some_and(|digests| *digests != [*digest]) {
-                    return Err(Discard::CorruptByLog);
+                    return Err(Discard::CorruptByLog(*step));
                 }
                 apply(step.next(), true)
             }

@@ -117,6 +117,12 @@ impl Sums {
         later.take_while(|committed| committed.is_complete()).last().map_or(step, |it| it.at.step)
     }
 
+    /// The last step whose stored sum the host has voted for. One commit may bring many such steps.
+    pub fn last_loaded(&self) -> Step {
+        let loaded = self.steps.iter().rfind(|it| it.record.is_loaded && it.voted_as.is_some());
+        loaded.map_or(Step(0), |it| it.at.step)
+    }
+
     /// Whether the steps after `step` follow it without a hole, so that they can be applied in turn.
     pub fn are_consecutive_after(&self, step: Step) -> bool {
         let later = self.steps.iter().map(|it| it.at.step).filter(|&later| later > step);

@@ -346,6 +346,7 @@ impl CurrentStep {
         slot: Slot,
         digest: Digest,
         has_transferred: bool,
+        later_sums: u8,
     ) -> Option<Vote> {
         let attempt = self.attempt.as_mut().filter(|it| it.stage() == Stage::Reduced)?;
         let (gradients, (generation, step)) = (self.gradients.as_ref()?, attempt.round);
@@ -364,6 +365,7 @@ impl CurrentStep {
             stop_asked_in: gradients.stop_asked_in,
             has_transferred,
             is_sum_partial: attempt.reduced().is_some_and(|it| it.is_partial),
+            later_sums,
         };
         attempt.set_vote(Some(CastVote { slot, vote }));
         Some(vote)
@@ -461,7 +463,7 @@ mod tests {
         work(&mut step, &view(&[0], 5));
         finish_exchange(&mut step);
         assert!(step.take_committed(&commit).is_none());
-        step.cast_vote(ms(0), SLOT, DIGEST, false).unwrap();
+        step.cast_vote(ms(0), SLOT, DIGEST, false, 0).unwrap();
         assert!(
             step.take_committed(&StepRecord { generation: Generation(2), ..commit.clone() })
                 .is_none()

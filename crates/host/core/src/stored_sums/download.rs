@@ -136,6 +136,13 @@ impl Download {
         self.stripes.values().all(|it| it.is_left_to_peer || it.is_unreadable || is_whole(it))
     }
 
+    /// Whether the leader has named no holder of some stripe that this host is to fetch.
+    pub fn lacks_holder(&self, holders: &Holders) -> bool {
+        let is_open =
+            |it: &Stripe| !it.is_left_to_peer && !it.unrequested.is_empty() && it.holder.is_none();
+        self.stripes.iter().any(|(&file, it)| is_open(it) && holders.of(file, 0).is_empty())
+    }
+
     /// The blocks of that share, by number. `whole` has the sum if that has been taken.
     pub fn share(&self, whole: Option<&[Bytes]>) -> Vec<(usize, Bytes)> {
         let files = self.stripes.iter().filter(|(_, it)| !it.is_left_to_peer).map(|it| it.0.stripe);

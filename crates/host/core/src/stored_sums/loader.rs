@@ -4,17 +4,18 @@
 //! those add up to the checksum in the log, so a file of any other round is never applied.
 //!
 //! If the trainer has a faster network than the host, each participant fetches only a share, usually from its
-//! own disk, and the trainers *gather* the shares. That is tried once in each round. If it does not give the
+//! own disk, and the trainers *gather* the shares. That is tried once in each generation. If it does not give the
 //! logged checksum, every participant fetches the rest of that sum by itself.
 //!
-//! The next step's sum is fetched ahead, on the guess that the same generation has stored it.
+//! The sums of later steps are fetched ahead, and small ones are gathered ahead too. The host's vote says how
+//! many it has, and the commit may then replay those steps as well.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Incarnation, Now, Peer, Rank, RestoreId, Step, StoredBlock, SumFile, SumHandling, SumReport,
-    SumSource,
+    Generation, Incarnation, Now, Peer, Rank, RestoreId, Step, StoredBlock, StoredSum, SumFile,
+    SumHandling, SumReport, SumSource,
 };
 
 use super::download::{Download, Holders, Request};
@@ -23,8 +24,9 @@ use crate::{
     view::ClusterView,
 };
 
-/// So much of the next sum, or one participant's share of it, keeps a link busy while a step commits.
-const AHEAD_BYTES_MIN: usize = 32 << 20;
+/// The later sums that a host holds whole take no more than this, beside which a round of the log is short.
+/// Of one further sum it fetches as much, or else its share of a gather.
+const AHEAD_BYTES: usize = 64 << 20;
 
 /// One lane's sum. A host may be given another rank in the middle of a step.
 type SumId = (RestoreId, Step, Rank);
@@ -35,6 +37,27 @@ struct Load {
     logged_checksum: u32,
     download: Download,
     sum: Option<Vec<Bytes>>,
+    /// The others wait for this host in each generation's gather, even if it has the sum already.
+    gathered_in: Option<Generation>,
+}
+
+impl Load {
+    fn new(view: &ClusterView, layout: &Layout, id: SumId, sum: &StoredSum) -> Option<Self> {
+        let (_, step, rank) = id;
+        let blocks = view.blocks(layout, rank, sum.participants as usize)?;
+        let download = Download::new(blocks, sum.files(step, rank));
+        let logged_checksum = sum.lanes.get(rank.index())?.checksum;
+        Some(Self { id, logged_checksum, download, sum: None, gathered_in: None })
+    }
+
+    fn has_share(&self) -> bool {
+        self.sum.is_some() || self.download.has_share()
+    }
+
+    /// Nothing waits for a later sum that cannot be had. The leader hears of that in the step's own round.
+    fn is_put_off(&self, holders: &Holders) -> bool {
+        self.download.retry_at == Duration::MAX || self.download.lacks_holder(holders)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -42,16 +65,16 @@ pub struct Loader {
     /// Whether the trainer has a network of its own.
     pub has_own_exchange: bool,
     holders: Holders,
-    /// The sum of the step in flight. It outlives an aborted round.
-    current: Option<Load>,
-    /// What had come of that sum when the leader had the step computed instead. If that gives other
+    /// The sum of the step in flight, and those of the next steps. They outlive an aborted round.
+    loads: Vec<Load>,
+    /// How many of them are fetched whole. All hosts of a lane have the same number.
+    whole_count: usize,
+    /// What had come of the first when the leader had the step computed instead. If that gives other
     /// bits, the load goes on from here, or a slow holder would never get to the end.
     interrupted: Option<Load>,
-    ahead: Option<Download>,
+    generation: Generation,
     /// The participants of a round whose trainers gather. Otherwise it is empty.
     gatherers: Vec<Peer>,
-    /// The others wait for this host in the round's gather, even if it has the sum already.
-    is_gather_due: bool,
 }
 
 impl Loader {
@@ -62,61 +85,75 @@ impl Loader {
 
     /// `layout` is given if the host takes part in the round.
     pub(super) fn begin_round(&mut self, view: &ClusterView, layout: Option<&Layout>) {
-        let (round, ahead) = (&view.round, self.ahead.take());
-        let begun = self.current.take().or(self.interrupted.take());
-        let begun = begun.filter(|it| (it.id.0, it.id.1) == (round.restore, round.step));
-        (self.gatherers, self.is_gather_due) = (Vec::new(), false);
-        let (SumHandling::Load(sum), Some(layout), Some(slot)) =
+        let (round, mut begun) = (&view.round, std::mem::take(&mut self.loads));
+        begun.extend(self.interrupted.take());
+        (self.generation, self.gatherers) = (round.generation, Vec::new());
+        let (SumHandling::Load(first), Some(layout), Some(slot)) =
             (&round.sum, layout, view.active_slot())
         else {
-            self.interrupted = begun;
+            let is_of_round = |it: &Load| (it.id.0, it.id.1) == (round.restore, round.step);
+            self.interrupted = begun.into_iter().find(is_of_round);
             return self.interrupted.iter_mut().for_each(|it| it.download.interrupt());
         };
-        let blocks = view.blocks(layout, slot.rank, sum.participants as usize);
-        let Some((blocks, lane)) = blocks.zip(sum.lanes.get(slot.rank.index())) else { return };
-        let (id, mut ahead) = ((round.restore, round.step, slot.rank), ahead);
-        let mut download_of = |step| {
-            let files = || sum.files(step, slot.rank);
-            let fetched = ahead.take_if(|it| it.layout == blocks && it.files().eq(files()));
-            fetched.unwrap_or_else(|| Download::new(blocks, files()))
-        };
-        self.current = begun.filter(|it| it.id == id).or_else(|| {
-            let mut download = download_of(round.step);
-            download.retry_at = Now::ZERO;
-            Some(Load { id, logged_checksum: lane.checksum, download, sum: None })
-        });
-        self.ahead = Some(download_of(round.step.next()));
+        self.whole_count = 1 + AHEAD_BYTES / layout.gradient_bytes().max(1);
+        let sums = (round.step.0..).map(Step).zip([first].into_iter().chain(&round.later_sums));
+        self.loads.extend(sums.take(self.whole_count + 1).map_while(|(step, sum)| {
+            let id = (round.restore, step, slot.rank);
+            let kept = begun.iter().position(|it| it.id == id).map(|it| begun.swap_remove(it));
+            kept.or_else(|| Load::new(view, layout, id, sum))
+        }));
+        if let Some(first) =
+            self.loads.first_mut().filter(|it| it.download.retry_at == Duration::MAX)
+        {
+            first.download.retry_at = Now::ZERO;
+        }
         // A round with checks has passes, for which nobody should wait inside a collective.
         let has_gather = round.checks.is_empty() && !view.has_one_participant();
         if self.has_own_exchange && layout.wants_transfer && has_gather {
-            (self.gatherers, self.is_gather_due) = (view.participants().collect(), true);
+            self.gatherers = view.participants().collect();
         }
         self.share_out(view);
     }
 
     fn share_out(&mut self, view: &ClusterView) {
-        if let Some(load) = &mut self.current {
-            let gatherers = if self.is_gather_due { &self.gatherers[..] } else { &[] };
+        for load in &mut self.loads {
+            let is_over = load.gathered_in == Some(self.generation);
+            let gatherers = if is_over { &[] } else { &self.gatherers[..] };
             load.download.share_among(gatherers, view.me(), &self.holders);
-        }
-        if let Some(ahead) = &mut self.ahead {
-            ahead.share_among(&self.gatherers, view.me(), &self.holders);
         }
     }
 
     fn downloads(&mut self) -> impl Iterator<Item = &mut Download> {
-        let current = self.current.iter_mut().filter(|it| it.sum.is_none());
-        current.map(|it| &mut it.download).chain(&mut self.ahead)
+        self.loads.iter_mut().filter(|it| it.sum.is_none()).map(|it| &mut it.download)
     }
 
+    /// The place of the sum that the trainers gather next. All of a round's gathers come before its votes.
+    fn next_gather(&self) -> Option<usize> {
+        let count = if self.gatherers.is_empty() { 0 } else { self.whole_count };
+        self.loads.iter().take(count).position(|it| it.gathered_in != Some(self.generation))
+    }
+
+    /// The sum of the step in flight.
     pub(super) fn sum(&self) -> Option<&[Bytes]> {
-        self.current.as_ref().filter(|_| !self.is_gather_due)?.sum.as_deref()
+        self.loads.first().filter(|_| self.next_gather().is_none())?.sum.as_deref()
     }
 
-    /// What this host brings to the round's gather, once it is ready for that.
+    /// See [`spareline_protocol::Vote::later_sums`].
+    pub fn later_sums(&self) -> u8 {
+        let later = self.loads.iter().take(self.whole_count).skip(1);
+        later.take_while(|it| it.sum.is_some()).count().try_into().unwrap_or(u8::MAX)
+    }
+
+    /// A sum that has come with its logged checksum.
+    pub fn sum_of(&self, id: SumId) -> Option<&[Bytes]> {
+        self.loads.iter().find(|it| it.id == id)?.sum.as_deref()
+    }
+
+    /// What this host brings to the next gather, once it is ready for that.
     pub fn share(&self) -> Option<SumShare> {
-        let is_ready = |it: &&Load| it.sum.is_some() || it.download.has_share();
-        let load = self.current.as_ref().filter(|_| self.is_gather_due).filter(is_ready)?;
+        let nth = self.next_gather()?;
+        let is_ready = |it: &&Load| it.has_share() || nth > 0 && it.is_put_off(&self.holders);
+        let load = self.loads.get(nth).filter(is_ready)?;
         let layout = load.download.layout;
         Some(SumShare {
             file: load.download.files().next()?,
@@ -126,30 +163,30 @@ impl Loader {
         })
     }
 
-    /// The round's gather has given a sum with the logged checksum, or has not.
+    /// That gather has given a sum with the logged checksum, or has not.
     pub fn on_gathered(&mut self, view: &ClusterView, sum: Option<Bytes>) {
-        self.is_gather_due = false;
-        match (&mut self.current, sum) {
-            (Some(load), Some(sum)) => load.sum = Some(load.download.layout.cut(&sum)),
-            _ => self.share_out(view),
+        let Some(load) = self.next_gather().map(|nth| &mut self.loads[nth]) else { return };
+        load.gathered_in = Some(self.generation);
+        match sum {
+            Some(sum) => load.sum = Some(load.download.layout.cut(&sum)),
+            None => self.share_out(view),
         }
     }
 
-    /// Completes the sum if all blocks are here, and returns the requests that are due.
+    /// Completes each sum of which all blocks are here, and returns the requests that are due.
     pub(super) fn requests(
         &mut self,
         now: Now,
         view: &ClusterView,
         reports: &mut Vec<SumReport>,
     ) -> Vec<(Peer, Request)> {
-        let (mut requests, holders) = (Vec::new(), &self.holders);
-        let Some(Load { logged_checksum, download, sum, .. }) = &mut self.current else {
-            return requests;
-        };
-        let (missing, retry_at) = (download.missing, now + view.heartbeat() * 2);
-        if sum.is_none() && missing == 0 {
-            *sum = download.take_sum(*logged_checksum);
+        for load in self.loads.iter_mut().filter(|it| it.sum.is_none() && it.download.missing == 0)
+        {
+            load.sum = load.download.take_sum(load.logged_checksum);
         }
+        let (mut requests, holders) = (Vec::new(), &self.holders);
+        let Some(Load { download, sum, .. }) = self.loads.first_mut() else { return requests };
+        let (missing, retry_at) = (download.missing, now + view.heartbeat() * 2);
         if sum.is_none()
             && (missing == 0 || download.request(now, view, holders, usize::MAX, &mut requests))
         {
@@ -162,15 +199,30 @@ impl Loader {
             let has_progressed = missing < before;
             reports.push(SumReport::Unreadable { step: view.round.step, has_progressed });
         }
-        if let Some(ahead) = &mut self.ahead
-            && (sum.is_some() || !download.has_unrequested())
-        {
-            let share_bytes = ahead.layout.bytes() / view.round.participants.len().max(1);
-            if ahead.request(now, view, holders, AHEAD_BYTES_MIN.max(share_bytes), &mut requests) {
-                ahead.retry_at = Duration::MAX;
+        self.request_ahead(now, view, &mut requests);
+        requests
+    }
+
+    /// Two sums on their way keep a link busy. More would only make all else queue behind them.
+    fn request_ahead(&mut self, now: Now, view: &ClusterView, requests: &mut Vec<(Peer, Request)>) {
+        let (holders, mut is_one_coming) = (&self.holders, false);
+        for (nth, load) in self.loads.iter_mut().enumerate().filter(|(_, it)| !it.has_share()) {
+            if nth > 0 {
+                let share_bytes =
+                    load.download.layout.bytes() / view.round.participants.len().max(1);
+                let bytes_max =
+                    if nth < self.whole_count { usize::MAX } else { AHEAD_BYTES.max(share_bytes) };
+                if load.download.request(now, view, holders, bytes_max, requests) {
+                    load.download.retry_at = Duration::MAX;
+                }
+                if load.is_put_off(holders) {
+                    continue;
+                }
+            }
+            if std::mem::replace(&mut is_one_coming, true) || load.download.has_unrequested() {
+                return;
             }
         }
-        requests
     }
 
     pub fn on_block(&mut self, now: Now, from: Incarnation, file: SumFile, block: StoredBlock) {
@@ -196,7 +248,7 @@ impl Loader {
     }
 
     fn give_up(&mut self, is_lost: impl Fn(Incarnation, Now) -> bool) {
-        if self.current.is_none() {
+        if self.loads.is_empty() {
             return;
         }
         let mut slow = std::mem::take(&mut self.holders.slow);
@@ -208,7 +260,7 @@ impl Loader {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{Generation, StoredLane, StoredSum, SumSpan};
+    use spareline_protocol::{StoredLane, SumSpan};
 
     use super::*;
     use crate::testing::{TIMEOUT, assignment, float, layout, ms, peer, sum_file, view};
@@ -297,41 +349,66 @@ mod tests {
         let SumHandling::Load(sum) = &mut load.round.sum else { panic!("it loads") };
         sum.lanes.push(StoredLane { stripes: 1, checksum: 8 });
         loader.begin_round(&load, Some(&layout()));
-        assert_eq!(loader.current.map(|it| it.logged_checksum), Some(8));
+        assert_eq!(loader.loads[0].logged_checksum, 8);
+    }
+
+    /// The round also lists steps 6 to 10, each with the checksum 8. Nobody has step 10.
+    fn loading_ahead(layout: &Layout) -> (Loader, ClusterView) {
+        let (mut loader, mut view) = loading();
+        let lanes = vec![StoredLane { stripes: 1, checksum: 8 }];
+        view.round.later_sums =
+            vec![StoredSum { generation: Generation(1), participants: 2, lanes }; 5];
+        loader.has_own_exchange = true;
+        loader.begin_round(&view, Some(layout));
+        (loader, view)
     }
 
     #[test]
-    fn the_next_sum_is_fetched_ahead_and_counts_only_with_its_logged_checksum() {
-        for (logged, is_used) in [(8, true), (9, false)] {
-            let (mut loader, mut view) = loading();
+    fn later_sums_are_fetched_two_at_a_time_and_count_only_with_their_logged_checksums() {
+        let (mut loader, view) = loading_ahead(&layout());
+        let asked = |loader: &mut Loader| {
             let requests = loader.requests(ms(0), &view, &mut Vec::new());
-            assert_eq!(Vec::from_iter(requests.iter().map(|it| it.1.0)), [5, 6].map(sum_file));
-            let block = StoredBlock { block: 0, checksum: 8, bytes: float(2.0) };
-            loader.on_block(ms(0), peer(1).incarnation, sum_file(6), block);
-            assert_eq!(loader.sum(), None);
-
-            view.round.step = Step(6);
-            let SumHandling::Load(sum) = &mut view.round.sum else { panic!("it loads") };
-            sum.lanes[0].checksum = logged;
-            loader.begin_round(&view, Some(&layout()));
-            loader.requests(ms(0), &view, &mut Vec::new());
-            assert_eq!(loader.sum(), is_used.then_some(&[float(2.0)][..]));
+            Vec::from_iter(requests.iter().map(|it| it.1.0.step.0))
+        };
+        assert_eq!(asked(&mut loader), [5, 6]);
+        for (step, checksum, next, later_sums) in [(6, 8, 7, 1), (7, 9, 8, 1), (8, 8, 9, 1)] {
+            let block = StoredBlock { block: 0, checksum, bytes: float(2.0) };
+            loader.on_block(ms(0), peer(1).incarnation, sum_file(step), block);
+            assert_eq!((asked(&mut loader), loader.later_sums()), (vec![next], later_sums));
         }
+        assert_eq!(loader.sum(), None);
     }
 
     #[test]
-    fn a_host_fetches_what_a_gather_has_not_brought_and_joins_the_gather_of_each_round() {
-        let (mut loader, view) = loading();
+    fn each_sum_is_gathered_once_and_a_later_one_that_nobody_has_holds_up_no_vote() {
         let layout = Layout { wants_transfer: true, ..layout() };
-        let begin = |loader: &mut Loader| {
+        let (mut loader, mut view) = loading_ahead(&layout);
+        for step in 5..=10 {
+            assert_eq!(loader.sum(), None);
+            assert_eq!(loader.share().unwrap().file, sum_file(step));
+            loader.on_gathered(&view, (step < 10).then(|| float(1.0)));
+        }
+        assert_eq!((loader.sum().is_some(), loader.later_sums()), (true, 4));
+
+        view.round.step = Step(6);
+        view.round.sum = SumHandling::Load(view.round.later_sums.remove(0));
+        loader.begin_round(&view, Some(&layout));
+        assert!(loader.sum().is_some() && loader.share().is_none());
+    }
+
+    #[test]
+    fn a_host_fetches_what_a_gather_has_not_brought_and_joins_the_gather_of_each_generation() {
+        let (mut loader, mut view) = loading();
+        let layout = Layout { wants_transfer: true, ..layout() };
+        let begin = |loader: &mut Loader, view: &ClusterView| {
             loader.has_own_exchange = true;
-            loader.begin_round(&view, Some(&layout));
+            loader.begin_round(view, Some(&layout));
         };
         let spans = vec![SumSpan { first: sum_file(1), last: Step(9) }];
         let other = view.participants().find(|&it| it != view.me()).unwrap();
         loader.set_sources(&view, vec![SumSource { holder: other, spans }]);
-        loader.current = None;
-        begin(&mut loader);
+        loader.loads.clear();
+        begin(&mut loader, &view);
         assert_eq!(asked(&mut loader, &view, 0).0, []);
         assert_eq!(loader.share().unwrap().blocks, []);
         loader.on_gathered(&view, None);
@@ -340,7 +417,8 @@ mod tests {
         asked(&mut loader, &view, 0);
         assert!(loader.sum().is_some() && loader.share().is_none());
 
-        begin(&mut loader);
+        view.round.generation = Generation(2);
+        begin(&mut loader, &view);
         assert!(loader.sum().is_none() && loader.share().is_some());
     }
 

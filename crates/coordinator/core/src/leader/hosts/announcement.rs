@@ -39,9 +39,7 @@ impl Announcement {
     pub(crate) fn shorten(&mut self, view: View, former: &Round) {
         let [record] = &self.records[..] else { return };
         self.short = ShortCommit::new(self.log_id, former, record, &self.round);
-        let standbys = view.absent_groups().flat_map(|group| view.members(group));
-        let hosts = standbys.chain(view.run_state.assignments().replacements().values().copied());
-        self.followers.extend(hosts.filter_map(|host| view.session(host).link));
+        self.followers.extend(view.followers().filter_map(|host| view.session(host).link));
     }
 
     /// The messages for these links, each with the links that get it. The short one comes first.

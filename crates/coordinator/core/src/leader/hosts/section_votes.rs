@@ -21,21 +21,27 @@ struct Latest {
     ranks: u32,
     restore: RestoreId,
     generation: Generation,
-    step: Step,
+    voted: Voted,
+}
+
+/// The step of a vote, and the last one whose sum the voters have.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Voted {
+    pub step: Step,
+    pub reach: Step,
 }
 
 impl LatestVotes {
-    pub fn note(&mut self, at: Now, run_state: &RunState, first: Slot, ranks: u32) {
+    pub fn note(&mut self, at: Now, run_state: &RunState, first: Slot, ranks: u32, later_sums: u8) {
         let (restore, generation) = (run_state.restore(), run_state.generation());
         self.last_at = at;
-        self.by_section.insert(
-            first,
-            Latest { at, ranks, restore, generation, step: run_state.position().next() },
-        );
+        let step = run_state.position().next();
+        let voted = Voted { step, reach: Step(step.0 + u64::from(later_sums)) };
+        self.by_section.insert(first, Latest { at, ranks, restore, generation, voted });
     }
 
-    /// The step that the host has voted for through its lead, unless it has been heard since.
-    pub fn of(&self, run_state: &RunState, host: HostId, heard_at: Now) -> Option<Step> {
+    /// What the host has voted for through its lead, unless it has been heard since.
+    pub fn of(&self, run_state: &RunState, host: HostId, heard_at: Now) -> Option<Voted> {
         if heard_at > self.last_at {
             return None;
         }
@@ -47,6 +53,6 @@ impl LatestVotes {
             && slot.rank.0 - first.rank.0 < vote.ranks
             && since <= vote.generation;
         (is_voter && vote.restore == run_state.restore() && heard_at <= vote.at)
-            .then_some(vote.step)
+            .then_some(vote.voted)
     }
 }

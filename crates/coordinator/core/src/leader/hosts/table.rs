@@ -319,9 +319,9 @@ impl HostTable {
 
     /// Counts a lead's vote for the round in flight.
     pub fn note_section_vote(&mut self, now: Now, run_state: &RunState, vote: SectionVote) {
-        let SectionVote { first, ranks, .. } = vote;
+        let SectionVote { first, ranks, tally, .. } = vote;
         if self.votes.record_section(vote) {
-            self.latest_votes.note(now, run_state, first, ranks);
+            self.latest_votes.note(now, run_state, first, ranks, tally.later_sums);
             let id = run_state.assignments().holder(first).and_then(|it| run_state.pass_id(it));
             self.groups[first.group.index()]
                 .set_total(id.zip(self.votes.pass(first.group).cloned()));

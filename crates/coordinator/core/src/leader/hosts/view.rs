@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use spareline_protocol::{
     Activity, Blocker, Check, GroupId, GroupSet, Holding, HostId, HostPhase, NeedsGroup, Now,
-    Passes, Report, Step, Ties, Timeouts, TroubleKind,
+    Passes, Rank, Report, Slot, Step, Ties, Timeouts, TroubleKind,
 };
 
 use super::{
     group::GroupSummary,
+    section_votes::Voted,
     sessions::{Presence, Session},
     table::HostTable,
     timing::TimingStats,
@@ -167,7 +168,8 @@ impl<'a> View<'a> {
         let stand_ins = self.run_state.stand_ins().iter();
         restore == self.run_state.restore()
             && stand_ins.filter(|it| Some(it.by) == self.group(host)).all(|it| has_pass(it.of))
-            && self.unreported_vote(host).max(computed) == Some(self.run_state.position().next())
+            && self.unreported_vote(host).map(|it| it.step).max(computed)
+                == Some(self.run_state.position().next())
             && (!self.is_on_trial(host) || checks.all(is_done))
     }
 
@@ -263,13 +265,13 @@ impl<'a> View<'a> {
         let report = &self.session(host).report;
         let held = report.holding.filter(|_| report.restore == self.run_state.restore())?;
         Some(Holding {
-            reach: held.reach.max(self.unreported_vote(host).unwrap_or_default()),
+            reach: held.reach.max(self.unreported_vote(host).map_or(Step(0), |it| it.reach)),
             ..held
         })
     }
 
-    /// The step of a vote that is newer than the host's session.
-    fn unreported_vote(&self, host: HostId) -> Option<Step> {
+    /// A vote that is newer than the host's session.
+    fn unreported_vote(&self, host: HostId) -> Option<Voted> {
         self.hosts.latest_votes.of(self.run_state, host, self.heard_at(host))
     }
 
@@ -369,6 +371,12 @@ impl<'a> View<'a> {
         run_state.spec().group_ids().filter(|&group| !run_state.participants().contains(group))
     }
 
+    /// The hosts that follow the run without taking part: standbys and replacements.
+    pub(crate) fn followers(self) -> impl Iterator<Item = HostId> + use<'a> {
+        let standbys = self.absent_groups().flat_map(move |group| self.members(group));
+        standbys.chain(self.run_state.assignments().replacements().values().copied())
+    }
+
     /// The absent groups that could work now, even if they are in quarantine.
     pub(crate) fn able_standbys(self) -> impl Iterator<Item = GroupId> + use<'a> {
         self.absent_groups().filter(move |&it| self.is_every_rank(it, |h| self.is_able(h)))
@@ -388,6 +396,12 @@ impl<'a> View<'a> {
         let view = *self;
         let members = move |group| view.members(group).map(move |host| (group, host));
         self.run_state.participants().iter().flat_map(members)
+    }
+
+    /// The hosts among the participants that have this rank.
+    pub(crate) fn working_lane(&self, rank: Rank) -> impl Iterator<Item = HostId> + use<'a> {
+        let (groups, assignments) = (self.run_state.participants(), self.run_state.assignments());
+        groups.iter().filter_map(move |group| assignments.holder(Slot { group, rank }))
     }
 
     /// The groups among the participants with a host that has been silent for longer than this.

@@ -215,6 +215,11 @@ impl Votes {
         self.tallies().any(|it| it.is_sum_partial)
     }
 
+    /// How many of the round's later sums every voter has.
+    pub fn later_sums(&self) -> u8 {
+        self.tallies().map(|it| it.later_sums).min().unwrap_or(0)
+    }
+
     /// `None` if the sections' votes are not enough to tell, and some rank's own has not come.
     pub fn check_digests(&self, run_state: &RunState) -> Option<DigestCheck> {
         let has_dissent = |rank| {

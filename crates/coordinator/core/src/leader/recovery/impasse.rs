@@ -113,7 +113,9 @@ fn roll_back(
         DigestCheck::Agreed(digests) if run_state.is_position_verified() => {
             Some(Entry::RollBack { to: run_state.position(), digests })
         }
-        DigestCheck::Agreed(_) => Some(replays::wrong_replay(run_state, "an unchecked state")),
+        DigestCheck::Agreed(_) => {
+            Some(replays::wrong_replay(run_state.position(), "an unchecked state"))
+        }
         vote => settle(cx.view(), vote),
     }
 }

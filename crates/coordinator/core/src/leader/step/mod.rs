@@ -173,7 +173,7 @@ impl StepInFlight {
                 .last_check(cx.view(), results, &digests, self.began)
                 .or_else(|| self.commit_if_stored(cx, digests, results, parts))?,
             DigestCheck::Outvoted(hosts) => outvote(cx.view(), hosts),
-            DigestCheck::Diverged(rank) => replays::on_wrong_state(run_state, rank),
+            DigestCheck::Diverged(rank) => replays::on_wrong_state(step, rank),
         })
     }
 
@@ -262,6 +262,7 @@ impl StepInFlight {
             timings: view.timing().summary(),
             evaluated: view.evaluated(),
             transfer: membership.transfer_at_commit(view, &next.participants),
+            later_steps: replays::later_steps(view),
         };
         Entry::Commit { vote_result, membership: next }
     }
@@ -280,10 +281,10 @@ impl StepInFlight {
     /// Tells the hosts of the round that follows from an applied entry, and opens it if it is new.
     pub fn announce(&mut self, cx: &mut Context, changes: &[Change]) {
         let Context { now, run_state, .. } = *cx;
-        let is_new_step = changes.iter().any(ends_a_step);
+        let steps = changes.iter().filter(|it| ends_a_step(it)).count() as u64;
+        let is_new_step = steps > 0;
         if is_new_step || changes.iter().any(|it| matches!(it, Change::Participants { .. })) {
-            let heard =
-                if is_new_step { run_state.position().previous() } else { run_state.position() };
+            let heard = Step(run_state.position().0.saturating_sub(steps));
             self.send_round(cx, heard, is_routine(changes));
             cx.hosts.begin_round(run_state);
             (self.voted_at, self.asked_at) = (None, None);

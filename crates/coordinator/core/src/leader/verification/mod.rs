@@ -143,7 +143,9 @@ impl Verification {
 
     /// Halts a run that a batch keeps ending, and that may not skip it.
     pub fn halt(&mut self, view: View) -> Option<Entry> {
-        self.fatal_batches.halt(view.now, view.run_state)
+        self.fatal_batches
+            .halt(view.now, view.run_state)
+            .or_else(|| replays::check_unvoted_states(view))
     }
 
     /// The checks and skips that need not wait for the end of the round.

@@ -27,7 +27,7 @@ pub(crate) fn settle(view: View, vote: DigestCheck) -> Option<Entry> {
         DigestCheck::Agreed(digests) if run_state.steps().digests(step) == Some(&digests) => None,
         DigestCheck::Agreed(digests) => Some(Entry::LogDigests { step, digests }),
         DigestCheck::Outvoted(hosts) => Some(outvote(view, hosts)),
-        DigestCheck::Diverged(rank) => Some(replays::on_wrong_state(run_state, rank)),
+        DigestCheck::Diverged(rank) => Some(replays::on_wrong_state(step, rank)),
     }
 }
 

@@ -56,6 +56,7 @@ fn commit(run_state: &RunState, digest: u64) -> Entry {
         loss: None,
         batch_norms: None,
         fingerprint: Digest(0),
+        later_steps: 0,
         passes: Vec::new(),
         transfer: Default::default(),
         written_sums: Vec::new(),

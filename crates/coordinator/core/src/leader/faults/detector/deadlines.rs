@@ -241,7 +241,7 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
         .flat_map(|it| view.speakers(it))
         .chain(assignments.replacements().values().copied());
     let mut stalled = Vec::new();
-    let awaits_leader = |host| view.trouble(host) == Some(&TroubleKind::OffTheLog);
+    let awaits_leader = |host| matches!(view.trouble(host), Some(TroubleKind::OffTheLog { .. }));
     for host in hosts.filter(|&host| view.is_alive(host) && !awaits_leader(host)) {
         let activity = view.activity(host);
         match activity.phase {

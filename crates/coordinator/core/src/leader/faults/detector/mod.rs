@@ -64,8 +64,13 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
     let fact = match (view.presence(host), view.trouble(host)) {
         (Presence::Closed, _) if participates => Some(Cause::Closed),
         (Presence::Alive, Some(TroubleKind::Corrupt)) => Some(Cause::Corrupt),
+        (Presence::Alive, Some(TroubleKind::OffTheLog { .. }))
+            if may_script_be_wrong(view, host) =>
+        {
+            None
+        }
         // The response lets the host resync, so it waits for the end of the host's quarantine.
-        (Presence::Alive, Some(TroubleKind::OffTheLog))
+        (Presence::Alive, Some(TroubleKind::OffTheLog { .. }))
             if participates || !view.is_quarantined(host) =>
         {
             let cause = cause_of_wrong_state(view, host);
@@ -114,6 +119,16 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
     let observed = session.heard_at.saturating_sub(session.hearing_at);
     (session.report.deaf && view.is_alive(host) && observed > limit)
         .then(|| Suspicion::new(severity, host, Cause::Deaf, Evidence::Deaf { observed, limit }))
+}
+
+/// Whether the script may be the reason why this host has replayed a step to another state than the log
+/// has. The host is to blame only once another of its lane has got through those steps.
+fn may_script_be_wrong(view: View, host: HostId) -> bool {
+    let run_state = view.run_state;
+    let slot = run_state.assignments().host(host).slot().filter(|_| view.participates(host));
+    run_state.must_retry_replay()
+        || run_state.position() < run_state.committed()
+            && slot.is_some_and(|at| !view.working_lane(at.rank).any(|it| view.is_current(it)))
 }
 
 /// One update that goes wrong may be a flipped bit. If that was the host's last fault too, at an

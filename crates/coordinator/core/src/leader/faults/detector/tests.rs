@@ -88,6 +88,7 @@ fn vote(cluster: &Cluster) -> Vote {
         stop_asked_in: None,
         has_transferred: false,
         is_sum_partial: false,
+        later_sums: 0,
     }
 }
 
