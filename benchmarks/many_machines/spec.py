@@ -20,6 +20,8 @@ class Spec:
     groups: int = 2
     #: The workers of one group. They share a machine, and shard the model with FSDP2.
     ranks: int = 1
+    #: Whether Spareline gives those workers native process groups, and not proxies.
+    native: bool = False
     #: The groups' machines fill this many sites in turn, and spares go round. Spareline is told
     #: their zones, and `direct` adds up within each site first.
     sites: int = 1
@@ -54,6 +56,8 @@ class Spec:
             raise ValueError(f"{system} is run only with ranks=1")
         if system != "spareline" and (spec.kill_at or spec.slow_at):
             raise ValueError("only Spareline is run with faults")
+        if spec.native and (system != "spareline" or spec.ranks == 1):
+            raise ValueError("native is for Spareline with several ranks")
         return spec
 
     def site_of(self, machine: int) -> int:

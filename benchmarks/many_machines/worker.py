@@ -117,7 +117,7 @@ def under_spareline(model: Model) -> None:
     probes.install(record)
     rank = 0
     if SPEC.ranks > 1:
-        spareline.init_process_group("gloo")
+        spareline.init_process_group("gloo", process_groups="native" if SPEC.native else "proxy")
         rank = dist.get_rank()
         shard(model, init_device_mesh("cpu", (SPEC.ranks,)))
     run = spareline.Run(model, optimizer_for(model), clip_norm=SHAPE.clip_norm)
