@@ -391,6 +391,16 @@ def test_a_setting_that_is_not_supported_is_refused_by_name(setting: str, value:
         settings.for_one_group(config, GROUPS, run_seed=0)
 
 
+def test_the_optimizers_graph_is_refused_wherever_torchtitan_would_make_it(monkeypatch):
+    config = deepseek()
+    config.optim.enable_cuda_graph = True
+    monkeypatch.setattr(settings, "cuda_graphs_supported", lambda: False)
+    settings.check(config)
+    monkeypatch.setattr(settings, "cuda_graphs_supported", lambda: True)
+    with pytest.raises(BadInputError, match=r"optim\.enable_cuda_graph"):
+        settings.check(config)
+
+
 def test_a_recipe_with_a_fast_kernel_gets_native_process_groups(monkeypatch):
     assert settings.process_groups(deepseek()) is None
     overlap = AsyncTensorParallelTransform(

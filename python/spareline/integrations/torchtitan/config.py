@@ -138,9 +138,6 @@ def for_one_group(config: Trainer.Config, groups: int, run_seed: int) -> None:
         # torchtitan would draw a seed in each group, and the groups would build different models.
         config.debug.seed = run_seed
 
-    if config.optim.enable_cuda_graph:
-        _log.warning("optim.enable_cuda_graph has no effect, because Spareline runs the update")
-        config.optim.enable_cuda_graph = False
     if _has_graphs(config) and not training.cuda_graph_per_microbatch_group and _is_balanced():
         _log.warning(
             'CUDA graphs are off, because global_batch = "balanced" changes the number of '
@@ -219,6 +216,13 @@ def _unsupported(config: Trainer.Config) -> Iterator[tuple[str, str, str]]:
 def _unsupported_in_update(optim: Any) -> Iterator[tuple[str, str, str]]:
     if optim.max_norm == 0:
         yield "optim.max_norm=0", "it makes every gradient zero", 'use float("inf") not to clip'
+    # Where there are no graphs, torchtitan ignores it too.
+    if optim.enable_cuda_graph and cuda_graphs_supported():
+        yield (
+            "optim.enable_cuda_graph",
+            "Spareline clips and steps the optimizers itself, and would make no graph",
+            "turn it off; the graphs of the passes stay on",
+        )
     if optim.ema is not None:
         yield (
             "optim.ema",
