@@ -153,7 +153,7 @@ impl Timeouts {
     pub const DUPLICATE_NAME: Duration = Duration::from_secs(8);
     /// A host that has had a SIGTERM is kept at least this long if its disk is needed.
     pub const SIGTERM_DISK_WAIT: Duration = Duration::from_secs(10);
-    /// How long a slot is kept for a process that starts over in order to fit it.
+    /// How long a slot is kept for a process that starts over, if nothing shows how long that takes.
     pub const RESTART_WAIT_MAX: Duration = Duration::from_secs(60);
     /// How much longer than the votes a commit waits for a stripe that no disk has yet. It does not grow
     /// with `sum_write_s`, so that a disk that hangs costs under 30 s. It begins anew when the disk has

@@ -34,6 +34,9 @@ class NativeWaits:
         self._unseen = None if gpu is None else UnseenWaits(gpu)
         #: To ask a GPU about an event would break a CUDA graph that the set-up captures.
         self.may_ask_gpu = False
+        #: Until the warm-up has ended, a wait for this rank's own GPU counts too. The leader can
+        #: then tell a set-up that stands still from one in which some rank compiles.
+        self.is_in_set_up = True
         #: By process group, the collectives on NCCL that were not seen to end.
         self._on_gpu: defaultdict[str, deque[tuple[torch.cuda.Event, dist.Work]]]
         self._on_gpu = defaultdict(deque)
@@ -110,9 +113,12 @@ class NativeWaits:
             with suppress(RuntimeError):
                 is_waiting |= any([*map(self._waits_on_gpu, list(self._on_gpu.values()))])
                 if self._unseen is not None:
-                    if is_waiting or not self._is_in_task():
+                    if is_waiting or not (self.is_in_set_up or self._is_in_task()):
                         self._unseen.note_progress()
-                    is_waiting = is_waiting or self._unseen.is_waiting()
+                    look = (
+                        self._unseen.stands_still if self.is_in_set_up else self._unseen.is_waiting
+                    )
+                    is_waiting = is_waiting or look()
             if is_waiting != was_waiting:
                 was_waiting = is_waiting
                 (self._host.begin_wait if is_waiting else self._host.end_wait)()

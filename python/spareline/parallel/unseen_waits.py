@@ -29,13 +29,16 @@ class UnseenWaits:
     def note_progress(self) -> None:
         self._moved_at = self._alive_at = time.monotonic()
 
-    def is_waiting(self) -> bool:
-        """Call it often, on one thread."""
+    def stands_still(self) -> bool:
+        """Whether the stream waits, or the GPU hangs. Call it often, on one thread."""
         if graphs.capture is not None or self._training.query():
             self.note_progress()
-        now = time.monotonic()
-        if now < self._moved_at + _STANDSTILL_S:
+        return time.monotonic() >= self._moved_at + _STANDSTILL_S
+
+    def is_waiting(self) -> bool:
+        if not self.stands_still():
             return False
+        now = time.monotonic()
         if self._probe is not None and self._probe.query():
             self._probe, self._alive_at = None, now
         if self._probe is None and now > self._alive_at + _STANDSTILL_S / 4:

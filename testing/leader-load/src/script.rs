@@ -117,6 +117,7 @@ impl Script {
             assigned: self.slot.map(|slot| (slot, self.group_version)),
             report: self.report(turn.now),
             leaving_for: <_>::default(),
+            start_up: None,
             job: None,
         })));
     }

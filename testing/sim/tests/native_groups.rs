@@ -224,3 +224,59 @@ fn a_gpu_that_stays_hung_through_the_restart_loses_its_slot_and_no_other_does() 
         assert_ne!(holder(&world, slot), node);
     }
 }
+
+/// No other process has started over, so only its own start shows how long that takes.
+#[test]
+fn the_only_mate_that_dies_in_its_restart_keeps_its_slot_for_a_few_times_its_last_start() {
+    let shape =
+        Shape { restart_time: Duration::from_secs(2), spares_per_domain: 3, ..native(3, 2) };
+    let mut world = training(shape, 0);
+    kill(&mut world, "g1r0", false, FOR_GOOD);
+    assert_eq!(world.run_for(Duration::from_secs(2)), Ok(()));
+    let node = kill(&mut world, "g1r1", true, FOR_GOOD);
+    let is_replaced = |it: &World| participants(it) == 3 && holder(it, "g1r1") != node;
+    assert_eq!(world.run_until(Duration::from_secs(25), is_replaced), Ok(true));
+}
+
+#[test]
+fn a_start_that_takes_over_a_minute_costs_no_mate_its_slot() {
+    let shape =
+        Shape { restart_time: Duration::from_secs(70), spares_per_domain: 3, ..native(3, 3) };
+    let mut world = training(shape, 0);
+    kill(&mut world, "g1r0", false, FOR_GOOD);
+    assert_eq!(recover(&mut world).lost_slots, 1);
+}
+
+#[test]
+fn a_gpu_that_hangs_in_a_new_process_s_set_up_loses_its_slot_and_no_other_does() {
+    for slot in ["g1r0", "g1r2"] {
+        let mut world = restarting(0);
+        let node = holder(&world, slot);
+        let process = |it: &World| {
+            let assignments = it.run_state().unwrap().assignments();
+            let mate = it.name(holder(it, "g1r2"));
+            assignments.hosts().find(|it| it.1.name == mate).unwrap().1.peer
+        };
+        let former = process(&world);
+        assert_eq!(world.run_until(LIMIT, |it| process(it) != former), Ok(true));
+        world.inflict(Fault::HangInCollective(node), FOR_GOOD);
+        let costs = recover(&mut world);
+        assert_eq!((costs.strikes.len(), costs.lost_slots), (1, 2), "{costs:?}");
+        assert_ne!(holder(&world, slot), node);
+    }
+}
+
+/// It is the only spare when the next rank fails, and its new process hangs before it has a model.
+#[test]
+fn a_host_that_brings_its_hang_back_loses_the_slot_again() {
+    let shape = Shape { spares_per_domain: 1, warm_time: Duration::from_secs(3), ..native(2, 2) };
+    let mut world = training(shape, 0);
+    let node = holder(&world, "g1r0");
+    world.inflict(Fault::Hang { node, is_deaf: true }, FOR_GOOD);
+    recover(&mut world);
+    kill(&mut world, "g1r0", false, Duration::from_secs(10));
+    assert_eq!(world.run_for(Duration::from_secs(8)), Ok(()));
+    assert_eq!(holder(&world, "g1r0"), node);
+    let is_replaced = |it: &World| participants(it) == 2;
+    assert_eq!(world.run_until(Duration::from_secs(60), is_replaced), Ok(true));
+}

@@ -42,8 +42,9 @@ fn runs_that_count_epochs_miss_no_batch() {
 
 #[test]
 fn the_promises_hold_with_native_process_groups() {
-    // The last three once ended with a hung GPU in its slot, or with a stop that waited in vain.
-    let seeds = (0..150).chain([733, 1434, 1472]).map(|it| SEEDS_WITH_NATIVE_GROUPS.start + it);
+    // These once ended with a hung host in its slot, or with a stop that waited in vain.
+    let known = [733, 1434, 1472, 920_070, 920_279];
+    let seeds = (0..150).chain(known).map(|it| SEEDS_WITH_NATIVE_GROUPS.start + it);
     assert_eq!(campaign(seeds, 4).failures, []);
 }
 

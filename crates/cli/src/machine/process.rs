@@ -20,7 +20,7 @@ use super::{
     environment::{HostPlace, Script, set_rank},
     log::Log,
     report::{Exception, Report},
-    successor::Successor,
+    successor::{Successor, spawn},
 };
 use crate::exit::Exit;
 
@@ -186,7 +186,7 @@ impl Node {
         let is_planned = self.life.exit.and_then(|it| it.code()) == Some(RESTART_REQUIRED);
         let ready =
             self.successor.take().filter(|_| is_planned).and_then(|it| it.begin(&self.command));
-        let child = ready.map_or_else(|| self.command.spawn(), Ok);
+        let child = ready.map_or_else(|| spawn(&mut self.command), Ok);
         let child = child.map_err(|error| {
             let cause = format!("cannot start {}: {error}", self.command.get_program().display());
             Refusal::new(cause, "pass the interpreter that has spareline and torch as --python")

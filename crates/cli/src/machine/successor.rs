@@ -32,7 +32,7 @@ impl Successor {
         if !command.get_args().eq(imports.arguments.iter().map(|it| it.as_str())) {
             return Ok(None);
         }
-        let child = command.env(IMPORTS, imports.modules.join(",")).stdin(Stdio::piped()).spawn();
+        let child = spawn(command.env(IMPORTS, imports.modules.join(",")).stdin(Stdio::piped()));
         command.env_remove(IMPORTS).stdin(Stdio::null());
         Ok(Some(Self { child: Some(child?), environment: environment_of(command) }))
     }
@@ -53,6 +53,14 @@ impl Drop for Successor {
             let _ = (child.kill(), child.wait());
         }
     }
+}
+
+/// Starts a process that knows when it was started. The leader waits for a restart by that measure.
+pub(super) fn spawn(command: &mut Command) -> io::Result<Child> {
+    let (name, now) = spareline_node::start_time();
+    let child = command.env(name, now).spawn();
+    command.env_remove(name);
+    child
 }
 
 fn environment_of(command: &Command) -> Vec<(OsString, Option<OsString>)> {

@@ -96,6 +96,7 @@ pub fn start(host_config: HostConfig, pool_config: &PoolConfig) -> Result<Runnin
     let has_power = Arc::new(AtomicBool::new(true));
     let stub_host = StubHost {
         host: Host::new(Config {
+            start_up: None,
             identity,
             model: Model { parameters: PARAMETERS, facts: Vec::new() },
             remembered: None,

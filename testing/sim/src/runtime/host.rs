@@ -61,6 +61,7 @@ impl World {
             identity,
             model,
             job: host.job.clone(),
+            start_up: Some(self.shape.restart_time),
             remembered: foreign.or(host.disk.remembered),
             exchange: (!self.shape.own_exchange).then_some(spareline_all_reduce::over_tcp),
         }));

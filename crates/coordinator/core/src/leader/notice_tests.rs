@@ -125,6 +125,7 @@ fn only_a_process_that_has_followed_the_run_is_sent_the_steps_that_it_missed() {
             assigned: None,
             report: Report::default(),
             leaving_for: <_>::default(),
+            start_up: None,
             job: None,
         }));
         cluster.leader.on_request(&cluster.run_state, LinkId(8), Incarnation(24), hello);

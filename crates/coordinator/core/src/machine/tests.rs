@@ -82,6 +82,7 @@ fn hello(last_seen: LastSeen, is_new_process: bool) -> Event {
     };
     let hello = Hello {
         leaving_for: <_>::default(),
+        start_up: None,
         job: None,
         identity,
         last_seen,

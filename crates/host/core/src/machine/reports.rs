@@ -47,6 +47,7 @@ impl Host {
             assigned: self.view.held_slot(),
             report: self.report(now),
             leaving_for: self.lifecycle.leaving_for(now),
+            start_up: self.config.start_up,
             job: self.view.spec().is_none().then(|| HostJob {
                 age: self.config.job.age + now,
                 script: self.config.job.script.clone(),

@@ -46,6 +46,7 @@ impl Fixture {
         };
         let model = Model { parameters: 1, facts: Vec::new() };
         let host = Host::new(Config {
+            start_up: None,
             identity,
             model,
             remembered: None,

@@ -138,6 +138,7 @@ impl Runtime {
                 identity,
                 model,
                 job,
+                start_up: spareline_node::process_age(),
                 remembered: log_id_file.remembered(),
                 exchange: options.exchange,
             }),

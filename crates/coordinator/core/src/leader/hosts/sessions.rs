@@ -1,5 +1,7 @@
 //! What the leader knows of one host at this moment.
 
+use std::time::Duration;
+
 use spareline_protocol::{Incarnation, Now, Peer, Rank, Report, Step};
 
 use crate::run_state::Role;
@@ -24,6 +26,8 @@ pub struct Session {
     pub(crate) closed: bool,
     /// The last step of the host's script, if it knew that when it joined.
     pub(crate) last_step: Option<Step>,
+    /// How long its process took to start, if it knows.
+    pub(crate) start_up: Option<Duration>,
     /// The host's latest report.
     pub report: Report,
     /// Whether it has ever reported a state, or a peer that sends it one. After a blackout no host

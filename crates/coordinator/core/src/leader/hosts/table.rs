@@ -191,6 +191,7 @@ impl HostTable {
             number: hello.session,
             relayed: hello.relayed,
             last_step: hello.identity.last_step,
+            start_up: hello.start_up,
             has_seen_state: session.has_seen_state || hello.report.shows_state(),
             report: hello.report,
             quarantine: session.quarantine,

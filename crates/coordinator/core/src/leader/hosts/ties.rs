@@ -10,7 +10,7 @@ use spareline_protocol::{Activity, Blocker, GroupId, HostId, HostPhase, Ties, Ti
 use super::{View, sessions::Presence};
 use crate::run_state::{Cause, Evidence, Fault};
 
-/// A restart may take this many times as long as the median of the recent ones.
+/// A restart may take this many times as long as it was measured to take.
 const RESTART_FACTOR: u32 = 3;
 
 impl View<'_> {
@@ -18,11 +18,18 @@ impl View<'_> {
         self.session(host).report.ties
     }
 
-    /// How long the disk of a host that starts over counts as absent, and not as lost.
-    pub(crate) fn time_to_restart(&self) -> Duration {
-        match self.timing().restarts.get() {
-            Duration::ZERO => Timeouts::RESTART_WAIT_MAX,
-            usual => usual * RESTART_FACTOR + self.timeouts().stall,
+    /// For how long a host that starts over keeps its slot, and its disk counts as absent and not as lost.
+    ///
+    /// Tied hosts start over together, so the first to return show how long that takes. Until then, and
+    /// for any other host, the start of its own last process does.
+    pub(crate) fn time_to_restart(&self, host: HostId) -> Duration {
+        let (session, usual) = (self.session(host), self.timing().restarts.get());
+        let limit = |took| took * RESTART_FACTOR + self.timeouts().stall;
+        let is_alone = session.is_restarting() && self.ties(host) == Ties::Loose;
+        match session.start_up {
+            _ if !(is_alone || usual.is_zero()) => limit(usual),
+            Some(own) => limit(own.max(usual)),
+            None => limit(usual).max(Timeouts::RESTART_WAIT_MAX),
         }
     }
 
@@ -41,13 +48,6 @@ impl View<'_> {
                 && !self.participates(host)
                 && self.run_state.assignments().host(host).blamed.is_none()
                 && self.run_state.participants().iter().any(has_ties)
-    }
-
-    /// For how long such a host keeps its slot. Tied hosts start over together, so the first to
-    /// return show how long that takes.
-    pub(crate) fn time_in_slot_while_restarting(&self, host: HostId) -> Duration {
-        let is_alone = self.session(host).is_restarting() && self.ties(host) == Ties::Loose;
-        self.time_to_restart().max(Timeouts::RESTART_WAIT_MAX * u32::from(is_alone))
     }
 
     /// Whether the host can never work again: its group is broken, and after a SIGTERM it does not start over.
@@ -72,12 +72,12 @@ impl View<'_> {
     pub(crate) fn is_between_processes(&self, host: HostId) -> bool {
         self.is_restarting(host)
             && !self.is_alive(host)
-            && self.silent_for(host) < self.time_to_restart()
+            && self.silent_for(host) < self.time_to_restart(host)
     }
 
     /// For how long the host has been away, beyond the time of a restart that it has announced.
     pub(crate) fn missing_for(&self, host: HostId) -> Duration {
-        let excused = self.time_to_restart() * self.is_restarting(host).into();
+        let excused = self.time_to_restart(host) * self.is_restarting(host).into();
         self.silent_for(host).saturating_sub(excused)
     }
 
@@ -164,9 +164,13 @@ impl View<'_> {
         };
         self.is_left_by_its_group(host)
             || match evidence {
-                // A GPU's waits do not show during the set-up.
+                // A set-up that is as slow on every rank is no one rank's fault.
                 Evidence::Overdue { phase: HostPhase::Init, .. } => {
-                    self.waits_for_its_group(host) || !group.any(|it| self.waits_for_its_group(it))
+                    let is_at_work = |it| {
+                        let Activity { phase, waits_for, .. } = self.session(it).report.activity;
+                        phase != HostPhase::Idle && waits_for.is_none()
+                    };
+                    self.waits_for_its_group(host) || group.all(is_at_work)
                 }
                 Evidence::NotAborted { .. }
                 | Evidence::Overdue { phase: HostPhase::UserCode, .. } => {

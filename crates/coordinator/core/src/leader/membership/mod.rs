@@ -13,6 +13,7 @@ mod reliability;
 mod rendezvous;
 mod restarts;
 mod scheduling;
+mod set_ups;
 mod strays;
 mod transfers;
 
@@ -46,6 +47,7 @@ pub(super) struct Roster {
     leavers: Leavers,
     cordoned: cordoned::Cordoned,
     reliability: Reliability,
+    set_ups: set_ups::SetUps,
     /// The groups with a host that wants to leave and has no replacement.
     unreplaced: GroupSet,
 }
@@ -180,7 +182,7 @@ impl Roster {
         self.reliability.observe(cx.view());
         self.pacing.observe(cx.view());
         cx.hosts.timing.paced = self.pacing.waited();
-        restarts::restart_broken_groups(cx);
+        restarts::restart_broken_groups(cx, &mut self.set_ups);
         rendezvous::recall_to_transfers(cx, &mut self.transfers, &self.pacing);
         rendezvous::start_resyncs(cx, &self.transfers);
         start_rendezvous(cx);

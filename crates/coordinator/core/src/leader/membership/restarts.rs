@@ -5,16 +5,18 @@
 
 use spareline_protocol::{GroupId, HostId, Notice, Ties};
 
-use super::departures::may_be_writing;
+use super::{departures::may_be_writing, set_ups::SetUps};
 use crate::leader::{View, context::Context, hosts::copies::Copies};
 
-pub(super) fn restart_broken_groups(cx: &mut Context) {
+pub(super) fn restart_broken_groups(cx: &mut Context, set_ups: &mut SetUps) {
     if cx.run_state.ending().is_some() {
         return;
     }
     let view = cx.hosts.view(cx.now, cx.run_state);
+    set_ups.observe(view);
     let broken = view.absent_groups().filter_map(|group| {
-        let reason = view.why_broken(group)?;
+        let stuck = || set_ups.is_stuck(view, group).then_some("its group is stuck in its set-up");
+        let reason = view.why_broken(group).or_else(stuck)?;
         Some((Some(group), Vec::from_iter(view.members(group)), reason))
     });
     // A host that has lost its slot can be a spare only with a new process.
@@ -25,10 +27,11 @@ pub(super) fn restart_broken_groups(cx: &mut Context) {
     let next = displaced.chain(broken).find_map(|(group, mut hosts, reason)| {
         hosts.retain(|&host| view.ties(host).are_made() && is_to_start_over(view, host));
         (!hosts.is_empty() && !is_any_writing(cx, &hosts) && may_go(view, group, &hosts))
-            .then_some((hosts, reason))
+            .then_some((group, hosts, reason))
     });
     // One set at a time, so that two cannot each count on the other's copies.
-    if let Some((hosts, reason)) = next {
+    if let Some((group, hosts, reason)) = next {
+        group.inspect(|&it| set_ups.note_restart(view, it));
         start_over(cx, hosts, reason);
     }
 }

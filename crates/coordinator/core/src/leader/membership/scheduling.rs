@@ -505,7 +505,7 @@ impl Scheduler<'_> {
                     && !record.is_unfit()
                     && !(record.blamed == Some(Cause::PassFailed)
                         && view.needs_group(host) == NeedsGroup::ToCompute)
-                    && view.silent_for(host) < view.time_in_slot_while_restarting(host) =>
+                    && view.silent_for(host) < view.time_to_restart(host) =>
             {
                 Health::Suspect
             }

@@ -42,6 +42,7 @@ fn hello(process: u64, name: &str, session: u64) -> Request {
         assigned: None,
         report: computing(0),
         leaving_for: <_>::default(),
+        start_up: None,
         job: None,
     }))
 }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Activity, Blocker, Check, GroupId, HostId, HostPhase, Rank, Slot};
+use spareline_protocol::{Activity, Blocker, Check, GroupId, HostId, HostPhase, Rank, Slot, Ties};
 
 use crate::leader::{View, hosts::timing::median, owed};
 
@@ -106,8 +106,17 @@ impl Limit {
             }
             // The quickest peer counts, as so large a factor would multiply any delay of the others.
             HostPhase::Init => {
-                let base =
-                    peer_times().min().map_or(Duration::MAX, |took| took * COLD_START_FACTOR);
+                let base = peer_times().min().map_or(Duration::MAX, |took| {
+                    // A host that has failed has compiled before, and may have brought its fault
+                    // back. No spare can overtake a tied one, so only this limit frees its group.
+                    let is_suspect = view.failures(host) > 0
+                        && view.ties(host) != Ties::Loose
+                        && activity.waits_for.is_none();
+                    match is_suspect {
+                        true => backed_off(view, host, took * PEER_FACTOR) + activity.blocked,
+                        false => took * COLD_START_FACTOR,
+                    }
+                });
                 Self {
                     time: base.min(timeouts.init_max).max(margin),
                     peers_took: median(peer_times()),
