@@ -240,6 +240,7 @@ class Task:
         optional_settings: list[str] | None
         start_step: int | None
         is_balanced: bool
+        is_constant: bool
         run: int
 
     class Seed(Task): ...

@@ -31,7 +31,7 @@ bucketing._BUCKETS_WANTED, bucketing._BUCKET_FLOATS_MIN = 8, 64
 torch.use_deterministic_algorithms(True)
 loader = DataLoader(Text(CONTEXT), batch_size=4, shuffle=True)
 
-spareline.init_process_group(device_id=int(os.environ["LOCAL_RANK"]))
+spareline.init_process_group(device_id=int(os.environ["LOCAL_RANK"]), process_groups="proxy")
 # A test may strike this process before it has used any path.
 while (out / "set-up.hold").exists():
     time.sleep(0.05)

@@ -12,6 +12,9 @@ from spareline.gradients import bucketing
 
 EXAMPLE = Path(__file__).parents[2] / "examples/mesh.py"
 hang = Path(sys.argv.pop(1)) / f"{os.environ['SPARELINE_NAME']}.hang"
+# This is for a new process, so it counts only if it is there from the start.
+if gpu_hangs := (order := hang.with_suffix(".gpu-hang")).exists():
+    order.unlink()
 
 
 def wait_while_asked(*_: object) -> None:
@@ -21,6 +24,8 @@ def wait_while_asked(*_: object) -> None:
 
 def hang_in_backward(module: nn.Module, _: object, output: object) -> None:
     """The other ranks are then inside a collective, a send or a receive."""
+    if gpu_hangs:
+        hang.with_name(f"gpu-hang-{os.getpid()}").touch()
     if isinstance(module, nn.LayerNorm) and output.requires_grad:
         output.register_hook(wait_while_asked)
 

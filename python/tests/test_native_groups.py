@@ -17,6 +17,10 @@ import native_script
 import shared_context_script
 from cluster import PATIENCE_S, Cluster, Machines, children, is_running
 from spareline import BatchId
+from spareline._native import Task
+from spareline.parallel.kinds import default_kind
+from spareline.parallel.native_group import NativeGroup
+from spareline.parallel.replica_group import ReplicaGroup
 from spareline.pytorch import torch_compat
 from test_faults import assert_identical
 from test_gpu_faults import OPTIONS, logged
@@ -122,6 +126,42 @@ def test_a_slow_gpu_and_a_hung_one_are_traced_through_native_collectives(cluster
         with restarting(cluster, group, rank) as (_, pid):
             (cluster.out / f"{kind}-{pid}").write_text("3000")
     finish(cluster, "fsdp", "cuda")
+
+
+@ON_FAKE_GPU
+@pytest.mark.cores(4)
+@pytest.mark.parametrize("hangs", [False, True] if IS_FULL else [False])
+def test_three_groups_on_gpus_are_native_by_default(cluster: Cluster, monkeypatch, hangs: bool):
+    """If it `hangs`, the GPU of the mate's next process does so in the set-up."""
+    monkeypatch.delenv("SPARELINE_PROCESS_GROUPS")
+    options = f"--groups 3 --hosts-per-group 2 --spares 1 --coordinators 1 {OPTIONS}"
+    script = [HERE / "mesh_script.py", cluster.out, "--layout=fsdp", "--steps=1000000"]
+    cluster.launch(options, *script, "--device=cuda")
+    cluster.train(groups=3)
+    (mate, process), (culprit, pid) = (slots(cluster)[1, rank] for rank in range(2))
+    if hangs:
+        (cluster.out / f"{mate}.gpu-hang").touch()
+    os.kill(pid, SIGKILL)
+    cluster.train(groups=2, steps=1)
+    cluster.train(groups=3)
+    assert slots(cluster)[1, 0][0] == mate and slots(cluster)[1, 0][1] != process
+    assert ("stuck in its set-up" in (cluster.dir / f"logs/{mate}.log").read_text()) == hangs
+    assert {it["host"] for it in logged(cluster, "fenced")} == {culprit}
+    cluster.stop()
+    assert_identical(cluster.export(), follow_log(cluster, "fsdp", "adamw", 3, 2, "cuda"))
+
+
+def test_proxies_are_the_default_where_a_restart_costs_more_or_gains_nothing(monkeypatch):
+    def kind(ranks=2, groups=3, names_gpu=True, is_constant=False) -> type:
+        slot = Task.Prepare(0, ranks, groups, 0, None, 0, is_constant=is_constant)
+        return default_kind(slot, names_gpu=names_gpu)
+
+    monkeypatch.setenv("SPARELINE_REPORTS", os.devnull)
+    assert kind() is NativeGroup
+    others = kind(ranks=1), kind(groups=2), kind(names_gpu=False), kind(is_constant=True)
+    assert set(others) == {ReplicaGroup}
+    monkeypatch.delenv("SPARELINE_REPORTS")
+    assert kind() is ReplicaGroup, "nothing would start the processes again"
 
 
 @pytest.mark.cores(5)

@@ -1,16 +1,24 @@
-"""Whether a script gets proxies or native process groups."""
+"""Whether a script gets proxies or native process groups.
+
+`journal/the-default-process-groups.md` has the figures behind the default.
+"""
 
 import sys
 from typing import Literal, get_args
 
+from spareline._native import Task
 from spareline.errors import refusal
 from spareline.host.connection import setting
 from spareline.parallel import replica_group
 from spareline.parallel.native_group import NativeGroup
 from spareline.parallel.replica_group import ReplicaGroup
+from spareline.process import launcher
 from spareline.pytorch import torch_compat
 
 ProcessGroups = Literal["proxy", "native"]
+
+# While one of so many groups starts over, a fault in another still leaves a copy of the state.
+_NATIVE_GROUPS_MIN = 3
 
 
 def native_groups_for(feature: str) -> ProcessGroups:
@@ -26,14 +34,13 @@ def native_groups_for(feature: str) -> ProcessGroups:
     )
 
 
-def _default_kind() -> ProcessGroups:
-    """Megatron's settings come later than its process groups, and most large ones need these."""
-    has_megatron = "megatron.core" in sys.modules
-    return "native" if has_megatron and torch_compat.HAS_NATIVE_GROUPS else "proxy"
-
-
-def kind_of_group(wanted: str | None) -> type[ReplicaGroup]:
-    process_groups = wanted or setting("PROCESS_GROUPS") or _default_kind()
+def chosen_kind(wanted: str | None) -> type[ReplicaGroup] | None:
+    """`None` if the choice is left to `default_kind`."""
+    process_groups = wanted or setting("PROCESS_GROUPS")
+    if not process_groups:
+        # Megatron's settings come later than its process groups, and most large ones need these.
+        has_megatron = "megatron.core" in sys.modules
+        return NativeGroup if has_megatron and torch_compat.HAS_NATIVE_GROUPS else None
     if process_groups not in get_args(ProcessGroups):
         raise refusal(
             f"process_groups, or else SPARELINE_PROCESS_GROUPS, is {process_groups!r}",
@@ -43,3 +50,14 @@ def kind_of_group(wanted: str | None) -> type[ReplicaGroup]:
         return ReplicaGroup
     torch_compat.check_native_groups()
     return NativeGroup
+
+
+def default_kind(slot: Task.Prepare, *, names_gpu: bool) -> type[ReplicaGroup]:
+    """Native groups make a GPU's step quicker, and keep a broken group out for longer.
+
+    All hosts must choose alike, so this goes only by settings that a run keeps for good.
+    """
+    is_possible = names_gpu and torch_compat.HAS_NATIVE_GROUPS and launcher.is_present()
+    # With a constant batch, each step takes two passes while a group is out.
+    is_absence_cheap = slot.groups >= _NATIVE_GROUPS_MIN and not slot.is_constant
+    return NativeGroup if is_possible and is_absence_cheap and slot.ranks > 1 else ReplicaGroup

@@ -53,17 +53,6 @@ class NativeGroup(ReplicaGroup):
         self._calls = NativeCalls(connection.host, self.router, self._check_call)
         self._is_broken = False
 
-    @staticmethod
-    def before_joining(backends: Backends, device: torch.device | None) -> torch.device | None:
-        """On a GPU that is still hung this never returns, so the host's slot goes to a spare.
-
-        Once the host has joined, its mates would wait for it for as long as a set-up may take.
-        """
-        if backends.uses_nccl:
-            torch.cuda.set_device(device := device or _default_gpu())
-            torch.ones(1, device=device).item()
-        return device
-
     def init_default_group(self, backend: str, timeout: timedelta | None) -> None:
         store, own_ip = self._meet() if self.size > 1 else (dist.HashStore(), None)
         gloo = replace(self.backends, own_ip=own_ip, timeout=timeouts.NATIVE_COLLECTIVE)
@@ -110,6 +99,7 @@ class NativeGroup(ReplicaGroup):
 
     def note_warm(self) -> None:
         """Has the launcher keep this host's next process ready."""
+        self._calls.waits.is_in_set_up = False
         early = getattr(os.environ, "spareline_early_modules", ())
         if modules := [name for name in torch_compat.SLOW_IMPORTS if name in early]:
             launcher.report({"early_imports": {"arguments": sys.orig_argv[1:], "modules": modules}})
@@ -160,7 +150,7 @@ def _is_from_a_lost_rank(error: BaseException) -> bool:
     )
 
 
-def _default_gpu() -> torch.device:
+def default_gpu() -> torch.device:
     """The one that the script has chosen, or else the one that PyTorch would guess."""
     if torch.cuda.is_initialized():
         return torch.device("cuda", torch.cuda.current_device())

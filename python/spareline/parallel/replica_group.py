@@ -93,11 +93,6 @@ class ReplicaGroup:
         # A process that leaves during its set-up never gets to `close`.
         atexit.register(self._announce_restart)
 
-    @staticmethod
-    def before_joining(backends: Backends, device: torch.device | None) -> torch.device | None:
-        """Returns the GPU of the process groups, if that is known."""
-        return device
-
     def init_default_group(self, backend: str, timeout: timedelta | None) -> None:
         self._factory.take_over()
         dist.init_process_group(

@@ -16,7 +16,8 @@ from spareline.gradients import ports, witness
 from spareline.host.connection import Connection
 from spareline.parallel import objects, replica_group
 from spareline.parallel.backends import Backends
-from spareline.parallel.kinds import ProcessGroups, kind_of_group
+from spareline.parallel.kinds import ProcessGroups, chosen_kind, default_kind
+from spareline.parallel.native_group import NativeGroup, default_gpu
 from spareline.process import launcher
 from spareline.process.environment import set_variables
 from spareline.pytorch import torch_compat
@@ -55,7 +56,8 @@ def init_process_group(
         process_groups: With "proxy", the other ranks keep their processes when one is lost. With
             "native", the script gets PyTorch's own process groups, and all processes of a broken
             group start again. By default it is `SPARELINE_PROCESS_GROUPS`, or else "native" for
-            a script that has imported Megatron, and "proxy" for any other.
+            a script that has imported Megatron, or that passes `device_id` in a run of three
+            groups or more whose global batch is not constant. Any other gets "proxy".
 
     Returns:
         The size and the seed of the run, as for dividing a global batch among the groups.
@@ -68,7 +70,7 @@ def init_process_group(
             "torch.distributed is already initialized",
             "call spareline.init_process_group() once, in place of PyTorch's own",
         )
-    kind = kind_of_group(process_groups)
+    kind = chosen_kind(process_groups)
     device = torch.device("cuda", device_id) if isinstance(device_id, int) else device_id
     if device is not None and device.type == "cuda":
         torch.cuda.set_device(device)
@@ -79,11 +81,16 @@ def init_process_group(
     is_rank_unread = getattr(os.environ, "spareline_rank_is_unread", False)
     torch_compat.check_sharding()
     torch_compat.keep_dtensor_rng_on_own_gpu()
-    device = kind.before_joining(Backends.named(backend), device)
+    uses_nccl = Backends.named(backend).uses_nccl
+    if uses_nccl and kind is NativeGroup:
+        torch.cuda.set_device(device := device or default_gpu())
+    if uses_nccl and device is not None:
+        # On a GPU that is still hung this never returns, so the host's slot goes to a spare.
+        torch.ones(1, device=device).item()
     connection = Connection(0, [], None)
     # A spare waits here, so this is where it can be a witness.
     ports.serve(connection, torch.device("cpu"))
-    if Backends.named(backend).uses_nccl and torch.cuda.is_initialized():
+    if uses_nccl and torch.cuda.is_initialized():
         gpu = torch.device("cuda", torch.cuda.current_device())
         witness.serve(connection, gpu)
         ports.serve(connection, gpu)
@@ -95,6 +102,7 @@ def init_process_group(
             launcher.report("released")
         raise RunExit(ExitReason.RELEASED if is_released else ExitReason.NO_FINAL_WEIGHTS)
     _take_rank(connection, slot, is_rank_unread)
+    kind = kind or default_kind(slot, names_gpu=uses_nccl and device is not None)
     group = kind(connection, slot, Backends.named(backend, timeout), device)
     replica_group.join(group)
     group.setup.watch = partial(SetupWatch, group)

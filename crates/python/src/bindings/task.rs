@@ -18,7 +18,7 @@ fn piece(protocol::Piece { part, from, to, of }: protocol::Piece) -> Piece {
 #[pyclass(frozen, module = "spareline._native")]
 pub enum Task {
     /// `groups` is the number that the run began with, which decides the layout of the data.
-    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0, first_batch_size = None, is_balanced = false, optional_settings = None, start_step = None, notice_s = 30.0))]
+    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0, first_batch_size = None, is_balanced = false, optional_settings = None, start_step = None, notice_s = 30.0, is_constant = false))]
     Prepare {
         rank: u32,
         ranks: u32,
@@ -39,6 +39,7 @@ pub enum Task {
         /// `None` as long as the script may choose it.
         start_step: Option<u64>,
         notice_s: f64,
+        is_constant: bool,
     },
     Seed {},
     Install {
@@ -354,6 +355,7 @@ impl Task {
                 user_code_s: spec.timeouts.user_code.as_secs_f64(),
                 is_ordered: spec.reduction != protocol::Reduction::Backend,
                 is_balanced: spec.global_batch == protocol::GlobalBatch::Balanced,
+                is_constant: spec.global_batch == protocol::GlobalBatch::Constant,
                 origin: spec.origin.map(Origin),
                 run: run.0,
                 earlier_settings: earlier_settings
