@@ -68,6 +68,7 @@ To see where a step's time goes, read [the third table](the-third-table.md). To 
 | [A connect is progress](a-connect-is-progress.md) | Why one kill stopped 192 groups. |
 | [Native process groups](native-process-groups.md) | PyTorch's own collectives, at the price of restarting a broken group. |
 | [CUDA graphs and fast kernels](graphs-and-fast-kernels.md) | Graphs of a whole pass, hangs inside libraries, and a next process that has already imported PyTorch. |
+| [The default process groups](the-default-process-groups.md) | Which runs get native groups, where a restart spends its time, and waits that follow from measurements. |
 | [One warm-up pass](one-warm-up-pass.md) | Each check of a script runs once for the job, and not in every process. |
 | [A faster replay](a-faster-replay.md) | Stored gradients are fetched ahead, and gathered over NCCL. |
 | [Pacing a return](pacing-a-return.md) | The run slows down for a group that could never catch up. |
