@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -25,7 +26,19 @@ def lines(path: Path) -> list:
     return [json.loads(line) for line in whole if line.endswith(("}", "]"))]
 
 
+def count_hosts(options: str) -> int:
+    """How many workers `spareline run` starts with these options."""
+    given = {
+        k: int(v) for k, v in re.findall(r"--(groups|hosts-per-group|spares)[ =](\d+)", options)
+    }
+    slots = given.get("groups", 2) * given.get("hosts-per-group", 1)
+    return slots + given.get("spares", int(slots == 1))
+
+
 class Cluster:
+    #: Is told the number of workers before each launch.
+    make_room: Callable[[int], None] = staticmethod(lambda hosts: None)
+
     def __init__(self, out: Path, folder: str = "run") -> None:
         self.out = out
         self.dir = out / folder
@@ -39,6 +52,7 @@ class Cluster:
         self.launch(options, SCRIPT, self.out, *script_options.split())
 
     def launch(self, options: str, *script: object) -> None:
+        self.make_room(count_hosts(options))
         command = [*self.prefix, SPARELINE, "run", "--dir", self.dir, *options.split(), *script]
         with open(self.out / "output", "w") as output:
             self.launcher = subprocess.Popen(command, stdout=output, stderr=output)
