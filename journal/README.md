@@ -194,6 +194,7 @@ To see where a step's time goes, read [the third table](the-third-table.md). To 
 | [A Helm chart](a-helm-chart.md) | Why hosts stay a StatefulSet, when an ended run loses its pods, and how a run begins only once. |
 | **Proof** | |
 | [Cores for each test](cores-for-each-test.md) | One queue for all suites, in place of stages. |
+| [A shorter CI](a-shorter-ci.md) | Fewer garbage collections at a start, and two cores for two workers. |
 | [The simulator, and what it found](simulation.md) | Some fifty bugs, each with its seed. |
 | [Random faults that reach the lost commits](random-faults.md) | A judge without excuses, shown on the old rule. |
 | [A million seeds](a-million-seeds.md) | What the rarest failures were, and which of them were the checker's. |
