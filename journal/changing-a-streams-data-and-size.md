@@ -20,9 +20,23 @@ Shifting each source by a stored offset would make a state that plain torchtitan
 
 ## Another size
 
-`spareline resize` deals batch positions in turn, so after a resize each group would hop between shards in every step, and every host would read all of them.
-Dealing whole shards instead needs a new rule in the run state, and in the stand-ins and the checks that go by it. That is not built.
+With `Stream(shards=N)`, a rank's loader is a list of readers, one for each shard, and each is the reader that a rank of its own would have.
+So an existing run's shards keep their samples and their seeds. At first only a run `--from-store` could deal them anew, which cost a stop. For `spareline resize`:
 
-A run `--from-store` can deal them anew without the coordinators. With `Stream(shards=N)`, a rank's loader is a list of readers, one for each shard, and each is the reader that a rank of its own would have.
-So an existing run's shards keep their samples and their seeds. The hosts that build step 0 seek to each shard's last place once, and make those places the origins of the new run.
-The same step lets such a run have another number of micro-batches. It costs a stop and a start.
+| Option | Verdict |
+|---|---|
+| Deal batch positions in turn, as for data with an index | It needs no new code. But from G to G' groups, each host has G / gcd loaders open and loads G' / gcd batches for each that it uses: 3 and 2 from 12 to 8, and 48 and 47 from 48 to 47. |
+| Keep the lost groups in the run, and let stand-ins compute their batches | That is `"constant"` with a lower `min_groups`, and gives the same bits. From 48 to 47 it doubles the step, and it cannot grow. |
+| Have each group hand its loaders' states over at the resize | The hall that is away has none to give, and a replay needs them again. |
+| Work each shard's place out from the log | Chosen. The round lists how many batches each group has used between the resizes. A new owner seeks to where the earlier one has stopped, as a spare would, and takes the shards from there. |
+
+The rule of [streams.md](streams.md) holds: the log alone decides the samples, and the resume points are a cache. Each point names its deal, so one from before a rollback cannot pass for a later one.
+The points from before a resize stay until every group has a new one. Without them a host goes back through the earlier deals, which the tests do on purpose.
+In `test_stream_resizes.py`, a new host's first batch after each of four resizes takes under 200 reads, however far the run has got.
+
+A `BatchId` still goes by position, so seeds stay distinct and the leader's names for batches hold. Only the stream sees the new layout.
+
+**Who keeps the global batch.** The first idea was a flag of `resize`. But a script that divides each micro-batch's loss by a fixed 4 would then silently train with 1.5 times its gradient.
+Only a balanced run has been checked for that, so it alone gets more micro-batches.
+
+**What it costs.** A rollback marks batches as spent by their position. After a resize a stream's positions are other samples, so the marks are dropped, and a rewind that would need them is refused.

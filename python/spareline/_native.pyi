@@ -264,6 +264,7 @@ class Task:
         is_check: bool
         is_compared: bool
         control: int | None
+        stream_resizes: list[list[int]]
         pieces: list[tuple[tuple[int, int, tuple[int, int] | None], tuple[int, int, int]]]
         members: GroupMembers
 
@@ -463,6 +464,7 @@ class Host:
         inventory: tuple[int, list[dict[str, int]], int | None],
         samples: list[int],
         counts_epochs: bool,
+        stream_shards: tuple[int | None, int] | None,
     ) -> None: ...
     def ask_to_finish(self, step: int) -> bool: ...
     def await_sum(self, ticket: int) -> bool: ...

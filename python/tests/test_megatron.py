@@ -161,6 +161,20 @@ def test_by_default_a_kill_restarts_its_group_and_graphs_change_no_weight(
 
 
 @pytest.mark.skipif(not IS_FULL, reason="`make test-megatron-full` runs it")
+@pytest.mark.parametrize(
+    "case", ["--ep=2 --experts=4 --zero --per-token", "--experts=4 --global-loss=same --muon"]
+)
+def test_a_blackout_changes_no_weight_of_experts_or_muon(cluster: Cluster, case: str):
+    launch(cluster, 2, case, steps=2 * STEPS)
+    cluster.train(groups=GROUPS, steps=7)
+    cluster.black_out()
+    assert max(cluster.commits()) < 2 * STEPS
+    launch(cluster, 2, case, steps=2 * STEPS)
+    cluster.finish()
+    compare(cluster, 2, case, list(range(2 * STEPS)))
+
+
+@pytest.mark.skipif(not IS_FULL, reason="`make test-megatron-full` runs it")
 def test_a_blackout_a_rewind_and_another_tensor_parallel_size_change_no_weight(cluster: Cluster):
     case = "--zero --overlap --tp=2"
     launch(cluster, 4, case, steps=1000)

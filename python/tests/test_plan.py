@@ -205,7 +205,7 @@ def test_a_setting_that_the_scheduler_cannot_use_halts_before_its_step_commits(c
     assert cluster.export()["weight"].item() == pytest.approx(-(2 + 0.5**2 + 0.5**3))
 
 
-def test_a_run_that_reads_a_stream_is_not_resized(cluster: Cluster):
+def test_a_run_whose_stream_has_no_state_is_not_resized(cluster: Cluster):
     script = cluster.out / "stream.py"
     script.write_text(
         "import itertools, time, torch, spareline\n"
@@ -219,7 +219,7 @@ def test_a_run_that_reads_a_stream_is_not_resized(cluster: Cluster):
     )
     cluster.launch("--groups 2 --coordinators 1 --checkpoint-every 0", script)
     cluster.train(groups=2)
-    with pytest.raises(AssertionError, match="the run reads a stream"):
+    with pytest.raises(AssertionError, match="stream cannot be dealt to 3 groups"):
         cluster.command("resize", "--groups", "3")
     target = cluster.command("checkpoint", "save").strip()
     cluster.train(groups=2, steps=40)

@@ -276,7 +276,6 @@ def test_data_that_has_changed_or_is_split_anew_is_refused():
         changed.load(0, 30)
     assert changed.facts != earlier.facts
     resized = Host(Stream(Counter), 4, earlier)
-    assert not resized.source.can_be_resharded
     with pytest.raises(BadInputError, match="split into 3 shards"):
         resized.load(0, 30)
 

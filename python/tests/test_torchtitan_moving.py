@@ -119,6 +119,34 @@ def test_one_group_goes_on_with_the_shards_of_all_and_gives_them_back(cluster: C
 
 
 @pytest.mark.skipif(not test_torchtitan.IS_FULL, reason="`make test-torchtitan-full` runs this")
+def test_a_balanced_run_that_is_resized_trains_as_plain_torchtitan_and_moves_out(cluster: Cluster):
+    shape = f"--groups {GROUPS} --min-groups 1 --spares 0 --set global_batch=balanced"
+    launch = shape, SCRIPT, cluster.out, "spareline", "llama", "none"
+    plain(cluster, "before", "llama none", BEFORE)
+    cluster.launch(*launch)
+    cluster.train(groups=GROUPS, steps=2)
+    cluster.send(SIGKILL, cluster.holder(GROUPS - 1))
+    cluster.command("resize", "--groups", "1", "--wait")
+    cluster.train(groups=1, steps=3)
+    cluster.black_out()
+    cluster.launch(*launch)
+    cluster.train(groups=1, steps=2)
+    cluster.stop()
+    export, log = cluster.out / "all.safetensors", [*BEFORE, *[ALL] * (len(cluster.log()) + 2)]
+    cluster.command("checkpoint", "export", export, "--optimizer", "--store", cluster.dir / "store")
+    convert = [sys.executable, SCRIPT, cluster.out, "convert", "llama", "none", str(len(log) - 2)]
+    subprocess.run(convert, check=True, timeout=PATIENCE_S)
+    for part in "after", "whole":
+        plain(cluster, part, "llama none", log)
+    final, expected = (
+        weights(cluster.out / it / f"checkpoint/step-{len(log)}") for it in ("moving", "whole")
+    )
+    assert all((final[k] - it).norm() < 1e-4 * it.norm() for k, it in expected.items())
+    tokens = [logged(cluster.out / it)["n_tokens_seen"][len(log)] for it in ("moving", "whole")]
+    assert tokens[0] == tokens[1]
+
+
+@pytest.mark.skipif(not test_torchtitan.IS_FULL, reason="`make test-torchtitan-full` runs this")
 def test_a_data_phase_is_what_plain_torchtitan_resumes_with_whatever_fails(cluster: Cluster):
     shape = f"--groups {GROUPS} --spares 1 --checkpoint-every 5 --set global_batch=constant"
     launch = shape, SCRIPT, cluster.out, "phases", "llama", "none"

@@ -110,6 +110,8 @@ struct RoundWithoutLists {
     rewound_to: Option<Step>,
     #[serde(skip)]
     dealt: Vec<DealtBatch>,
+    #[serde(skip)]
+    stream_resizes: Vec<Vec<u64>>,
     sum: SumHandling,
     later_sums: Vec<crate::StoredSum>,
     failed_disks: FailedDisks,
@@ -137,6 +139,7 @@ impl ShortCommit {
             absences: Vec::new(),
             skips: Vec::new(),
             dealt: Vec::new(),
+            stream_resizes: Vec::new(),
             zones: Zones::default(),
             ..round.clone()
         };
@@ -168,6 +171,7 @@ impl ShortCommit {
             main_group,
             size,
         };
+        let next = Round { stream_resizes: former.stream_resizes.clone(), ..next };
         Some((record, Round { participants, groups, absences, skips, dealt, zones, ..next }))
     }
 }

@@ -134,7 +134,7 @@ impl Rewinds {
 pub struct Settings {
     /// Named values, such as the learning rate. Only the trainer knows what they mean.
     pub values: Vec<(String, String)>,
-    /// The source of data, if what is left of it cannot be dealt to another number of groups.
+    /// The source of data, if it is a stream, whose batches cannot be had by their position.
     pub fixed_data_source: Option<String>,
     /// The length of what the host sends in each step: its gradient, metrics and buffers.
     pub sum_bytes: u64,
@@ -147,6 +147,19 @@ pub struct Settings {
     /// Whether the script ends after a number of epochs. Like its last step, any job may change that.
     #[serde(default)]
     pub counts_epochs: bool,
+    /// Set if the data is a stream whose shards a resize can deal out anew. Any job may change that.
+    #[serde(default)]
+    pub stream_shards: Option<StreamShards>,
+}
+
+/// What bounds the number of groups that can read a stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamShards {
+    /// For how many groups it has shards, if the script fixes their number. Otherwise it has them for
+    /// the groups that the run began with.
+    pub groups: Option<u32>,
+    /// Into how many pieces its smallest batch can be cut.
+    pub pieces: u32,
 }
 
 impl Settings {

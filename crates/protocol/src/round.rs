@@ -57,6 +57,9 @@ pub struct Round {
     pub rewound_to: Option<Step>,
     /// For each of `groups`, which batch of the data it uses. Empty unless the run has been resized.
     pub dealt: Vec<DealtBatch>,
+    /// If the run reads a stream: for each resize before this step, how many batches each group had used
+    /// since the one before. The place of every shard follows from that.
+    pub stream_resizes: Vec<Vec<u64>>,
     /// Whether the sum is computed or loaded, and whether it is stored.
     pub sum: SumHandling,
     /// If it is loaded, the stored sums of the steps that follow. Hosts fetch those ahead, and the commit
@@ -104,7 +107,7 @@ pub struct Part {
     /// alone thus decides the data.
     pub batch: u64,
     /// Set if the run has been resized, or the batch is [made up](Round::made_up). Data that has an
-    /// order must then be chosen by this.
+    /// order must then be chosen by this, or else by [`Round::stream_resizes`].
     pub dealt: Option<DealtBatch>,
     /// Tells apart the parts that have the same batch, but other [pieces](Round::pieces). 0 without any.
     #[serde(default)]

@@ -18,6 +18,7 @@ from typing import NamedTuple
 import numpy as np
 import torch
 
+from spareline.data.deals import StreamPlace
 from spareline.errors import refusal
 
 _MASK = (1 << 64) - 1
@@ -171,6 +172,8 @@ class BatchId:
     has_distinct_seeds: bool = True
     #: One for each change of shape up to `--from-store`, oldest first. Only `indices` follows them.
     redealings: tuple[Redealing, ...] = field(default=(), repr=False)
+    #: Set if the run reads a stream, and has been resized.
+    in_stream: StreamPlace | None = field(default=None, repr=False)
 
     @property
     def seed(self) -> int:

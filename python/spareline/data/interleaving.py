@@ -1,7 +1,7 @@
 """One rank's loader over several of a stream's fixed shards.
 
-Each of those is read exactly as if it had a rank of its own. So a later run can deal them out anew,
-and each goes on from its own place.
+Each of those is read exactly as if it had a rank of its own. So a resize or a later run can deal
+them out anew, and each goes on from its own place.
 """
 
 import copy
@@ -78,9 +78,5 @@ class Interleaved:
     def _reader(self, shard: StreamShard) -> ShardReader:
         if shard.index not in self._readers:
             start = self._loaded.get(shard.index)
-            # A loaded state may be at the end of its epoch, which only an origin can be.
-            origin = start if start is not None and start.offset == 0 else None
-            self._readers[shard.index] = ShardReader(
-                self._stream, shard, start, counts_draws=True, keeps_places=True, origin=origin
-            )
+            self._readers[shard.index] = ShardReader.going_on(self._stream, shard, start)
         return self._readers[shard.index]

@@ -20,7 +20,8 @@ def missed_batches(
     if points.continuation is None or not isinstance(source, BatchLoader | StreamSource):
         return [0] * own.groups
     shards = own.groups * own.ranks
-    if isinstance(source, StreamSource) and len(earlier.next_in_shards()) != shards:
+    is_dealt_anew = earlier.used_batches or len(earlier.next_in_shards()) != shards
+    if isinstance(source, StreamSource) and is_dealt_anew:
         return [0] * own.groups  # Its shards were dealt anew, so it has no end.
     if len(points.redealings) > len(earlier.points[0].redealings):
         by_group = [[it] for it in points.continuation.first_batches]

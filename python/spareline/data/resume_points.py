@@ -23,6 +23,7 @@ import torch
 from torch import Tensor
 
 from spareline.data.batch import Redealing, Sizes
+from spareline.data.deals import Deal
 from spareline.data.sizes import SizeHistory
 from spareline.encoding import tree
 from spareline.encoding.tensors import Memory
@@ -30,6 +31,8 @@ from spareline.encoding.tensors import Memory
 _FLOATS_MIN = 4096
 _GRADIENT_FLOATS_PER_FLOAT = 1000
 _PREFIX = "spareline.resume_points."
+#: A point's key is its group, and this much more for each resize before it.
+_KEYS_OF_DEAL = 1 << 16
 
 
 @dataclass(frozen=True)
@@ -53,6 +56,8 @@ class ResumePoint:
     draws: Sequence[int] | None = None
     #: See `Stream.open`.
     keeps_places: bool = False
+    #: Set if a resize has given the group its shards.
+    deal: Deal | None = None
 
     @property
     def is_direct(self) -> bool:
@@ -70,7 +75,9 @@ class ResumePoint:
         if len(data) <= 4 or zlib.crc32(data[4:]).to_bytes(4, "little") != data[:4]:
             return None
         head, _, state = data[4:].partition(b"\n")
-        return cls(**json.loads(head) | {"state": state})
+        fields = json.loads(head)
+        deal = fields.get("deal") and Deal.of(*fields["deal"])
+        return cls(**fields | {"state": state, "deal": deal})
 
 
 def save_state(state: object) -> bytes:
@@ -90,7 +97,7 @@ def load_state(data: bytes) -> Any:
 class _Header(NamedTuple):
     """Begins the bytes that a group sends in one step. It is all zeros if no group sent any."""
 
-    group: int
+    key: int
     point_bytes: int
     offset: int
     length: int
@@ -122,6 +129,10 @@ class Reading(NamedTuple):
     fields: Sequence[Sequence[int | None] | None] = ()
     #: Of a stream: its fixed number of shards, if it has one.
     shards: int | None = None
+    #: Whether its run shares out micro-batches, and so keeps a stream's global batch in a resize.
+    is_balanced: bool = False
+    #: Of a stream: its `together`.
+    together: int = 1
 
     def microbatches_until(self, batch: int) -> Sizes | None:
         if (noted := self.microbatches) is None:
@@ -152,8 +163,15 @@ class Continuation(NamedTuple):
         return cls(values[0], values[1], values[2], tuple(redealings))
 
 
+def _key(group: int, deal: Deal | None) -> int:
+    return group + (0 if deal is None else len(deal.used) * _KEYS_OF_DEAL)
+
+
 class ResumePoints:
-    """Every group's latest resume point for this host's rank, as encoded bytes."""
+    """Every group's latest resume point for this host's rank, as encoded bytes.
+
+    Those from before a resize stay until every group has a new one.
+    """
 
     def __init__(self) -> None:
         #: The rank of this host. It keeps the names in a checkpoint apart.
@@ -182,17 +200,18 @@ class ResumePoints:
     @property
     def are_draws_counted(self) -> bool:
         """Not in a stream that an earlier version has begun. All of a run's points agree on it."""
-        point = self.of(min(self._complete, default=0))
+        point = self._at(min(self._complete, default=0))
         return point is None or point.draws is not None
 
     @property
     def are_places_kept(self) -> bool:
         """Not in a stream that an earlier version has begun. All of a run's points agree on it."""
-        point = self.of(min(self._complete, default=0))
+        point = self._at(min(self._complete, default=0))
         return point is None or point.keeps_places
 
-    def of(self, group: int) -> ResumePoint | None:
-        return ResumePoint.decode(self._complete.get(group, b""))
+    def of(self, group: int, deal: Deal | None = None) -> ResumePoint | None:
+        point = self._at(_key(group, deal))
+        return point if point is not None and point.deal == deal else None
 
     def origin(self, group: int) -> ResumePoint | None:
         return ResumePoint.decode(self._origins.get(group, b""))
@@ -201,20 +220,23 @@ class ResumePoints:
         self._origins[group] = point.encode()
 
     def encoded(self, group: int) -> bytes:
-        return self._complete.get(group, b"")
+        """The group's point since the latest resize that any point knows of."""
+        resizes = max(self._complete, default=0) // _KEYS_OF_DEAL
+        return self._complete.get(resizes * _KEYS_OF_DEAL + group, b"")
 
     def put(self, group: int, point: bytes) -> None:
-        self._complete[group] = point
+        if decoded := ResumePoint.decode(point):
+            self._complete[_key(group, decoded.deal)] = point
 
-    def has(self, group: int, point: bytes) -> bool:
-        return self._complete.get(group) == point
+    def has(self, group: int, deal: Deal | None, point: bytes) -> bool:
+        return self._complete.get(_key(group, deal)) == point
 
-    def next_piece(self, group: int, point: bytes, floats: int) -> Tensor:
+    def next_piece(self, group: int, deal: Deal | None, point: bytes, floats: int) -> Tensor:
         """The floats that take the next piece of this point to all hosts."""
-        arrived = self._arriving.get(group, b"")
+        arrived = self._arriving.get(key := _key(group, deal), b"")
         offset = len(arrived) if point.startswith(arrived) else 0
         piece = point[offset : offset + 2 * floats - _HEADER.size]
-        data = _HEADER.pack(*_Header(group, len(point), offset, len(piece))) + piece
+        data = _HEADER.pack(*_Header(key, len(point), offset, len(piece))) + piece
         return torch.from_numpy(np.frombuffer(data.ljust(2 * floats, b"\0"), "<u2").astype("f4"))
 
     def receive(self, summed: Tensor) -> None:
@@ -223,11 +245,13 @@ class ResumePoints:
             return
         data = summed.numpy().astype("<u2").tobytes()
         header = _Header(*_HEADER.unpack_from(data))
-        arrived = self._arriving.pop(header.group, b"")[: header.offset]
+        arrived = self._arriving.pop(header.key, b"")[: header.offset]
         if len(arrived) == header.offset:
             arrived += data[_HEADER.size :][: header.length]
             is_complete = len(arrived) == header.point_bytes
-            (self._complete if is_complete else self._arriving)[header.group] = arrived
+            (self._complete if is_complete else self._arriving)[header.key] = arrived
+            if is_complete:
+                self._drop_outdated(header.key)
 
     def saved(self) -> dict[str, Memory]:
         """By their names in a checkpoint."""
@@ -243,6 +267,17 @@ class ResumePoints:
             if name.startswith(_PREFIX):
                 kind, group = name.split(".")[-2:]
                 self._by_kind()[kind][int(group)] = data.tobytes()
+
+    def _at(self, key: int) -> ResumePoint | None:
+        return ResumePoint.decode(self._complete.get(key, b""))
+
+    def _drop_outdated(self, key: int) -> None:
+        first = key - key % _KEYS_OF_DEAL
+        if min(self._complete) >= first or not (point := self._at(key)) or not point.deal:
+            return
+        if all(first + group in self._complete for group in range(point.deal.groups)):
+            self._complete = {each: it for each, it in self._complete.items() if each >= first}
+            self._arriving = {each: it for each, it in self._arriving.items() if each >= first}
 
     def _by_kind(self) -> dict[str, dict[int, bytes]]:
         return {"complete": self._complete, "arriving": self._arriving, "origin": self._origins}

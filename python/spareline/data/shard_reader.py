@@ -2,8 +2,9 @@
 
 import logging
 from collections.abc import Iterator
+from contextlib import closing
 from dataclasses import replace
-from typing import Any
+from typing import Any, Self
 
 from spareline._native import BadInputError
 from spareline.data.batch import derive_seed, seed_everything
@@ -69,6 +70,13 @@ class ShardReader:
         ):
             if self._read_any() is _END:
                 self._next_epoch()
+
+    @classmethod
+    def going_on(cls, stream: Stream, shard: StreamShard, start: ResumePoint | None) -> Self:
+        """A reader of a fixed shard, from where another has stopped."""
+        # A loaded state may be at the end of its epoch, which only an origin can be.
+        origin = start if start is not None and start.offset == 0 else None
+        return cls(stream, shard, start, counts_draws=True, keeps_places=True, origin=origin)
 
     @property
     def has_all_shards(self) -> bool:
@@ -161,7 +169,18 @@ class ShardReader:
     def last_position(self) -> ResumePoint:
         """The present one, for another reader to go on from. This one has then read too far."""
         point = self.position(with_state=True)
-        return self.extend(point, self.read())
+        for _ in range(self.checked_batches):
+            point = self.extend(point, self.read())
+        for start in point, replace(point, state=b""):
+            with closing(self.going_on(self._stream, self.shard, start)) as reader:
+                if reader.matches(point):
+                    return start
+        raise refusal(
+            f"shard {self.shard.index} of the stream gives other batches after its loader has "
+            "loaded its own state, so no other rank can go on with it",
+            "make the loader's state_dict complete, and keep the data as it is",
+            halts_run=True,
+        )
 
     def close(self) -> None:
         loader, self._loader, self._iterator = self._loader, None, iter(())

@@ -87,7 +87,7 @@ class Stream:
             `StreamShard` to the epoch in which that shard's loader was saved, and its `state_dict`.
             A new run begins there, and keeps these states in its own checkpoints.
         shards: A fixed number of shards, in place of one for each data-parallel rank. Each rank
-            then reads its share of them in turn, and a run `--from-store` may have any
+            then reads its share of them in turn, and a resize or a run `--from-store` may have any
             data-parallel size up to that number.
     """
 

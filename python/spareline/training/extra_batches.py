@@ -44,7 +44,8 @@ class ExtraBatches:
         self._read = {step: it for step, it in self._read.items() if step in self._sound}
         if (stream := self._feed.stream) is not None:
             with suppress(LookupError):  # It was borrowed for a check.
-                self._read[log_step] = stream.latest(batch_id.group, batch_id.batch)
+                placed = stream.place(batch_id)
+                self._read[log_step] = stream.latest(placed.group, placed.batch)
 
     def end_pass(self) -> None:
         """The body has called `run.step`."""
@@ -83,7 +84,7 @@ class ExtraBatches:
             return None
         # Groups guess differently, so that one bad batch does not end them all.
         if isinstance(task, Task.Compute):
-            following = self._feed.batch_of(task.group, task.batch, task.dealt)
+            following = self._feed.batch_of(task)
         else:  # This group may have missed the step because of its own batch.
             other = ((self._position.assigned_group or 0) + 1) % trainer.slot.groups
             following = trainer.batch_id(other, step - trainer.earlier_updates)

@@ -15,6 +15,7 @@ from spareline._native import Done, SparelineError, Task
 from spareline.checks.data_values import DataSearch, DataWatch
 from spareline.data import lending, outage, resume_points, returning
 from spareline.data.batch import BatchId
+from spareline.data.deals import Deal
 from spareline.data.loader import (
     COUNTS_EPOCHS,
     BatchFunction,
@@ -137,7 +138,9 @@ class Feed:
         world.check_told_size(slot.groups, self.warmup_id.ranks)
         if self.stream is not None:
             self.stream.check_size(slot.groups * self.warmup_id.ranks)
-        self._is_balanced = slot.is_balanced
+        self._is_balanced, points = slot.is_balanced, self._trainer.state.resume_points
+        if points.reading is not None:
+            points.reading = points.reading._replace(is_balanced=slot.is_balanced)
         if slot.is_balanced and not self._has_microbatches:
             raise refusal(
                 'global_batch is "balanced", but Spareline sees no micro-batches to share out',
@@ -150,8 +153,7 @@ class Feed:
                 "more micro-batches would give each of them less weight",
                 f"add up the losses and pass the number of tokens as divide_by, {OR_CONSTANT}",
             )
-        sizes = self._trainer.state.resume_points.sizes
-        if slot.is_balanced and sizes.is_asked_by("the loop's body"):
+        if slot.is_balanced and points.sizes.is_asked_by("the loop's body"):
             raise refusal(
                 'global_batch is "balanced", but the step function chooses samples itself by '
                 "run.batch_id.indices(), so those of an absent group would be lost",
@@ -192,7 +194,7 @@ class Feed:
             # Most passes cannot be interrupted, so the host would be blamed a second time.
             self.failure = Done.Failed()
             return None
-        batch_id, group = self.batch_of(task.group, task.batch, task.dealt), task.members.group
+        batch_id, group = self.batch_of(task), task.members.group
         self._part, self.ended_in = task.group, None
         is_further = task.group != group and not task.is_check
         self._tell_launcher((batch_id.group, batch_id.batch) if is_further else None)
@@ -216,7 +218,7 @@ class Feed:
             # Loading it again would make the group late again. A stream keeps its own copy.
             with suppress(RuntimeError, TypeError):  # Not every batch can be copied.
                 self._late = (batch_id, self.source.phase()), deep_copy(batch), self.failure
-        others = (Piece(self.batch_of(*of), *share) for of, share in task.pieces)
+        others = (Piece(self._named(task, *of), *share) for of, share in task.pieces)
         self._pieces, self.samples = [Piece(batch_id), *others], self._count_samples(batch)
         if self._is_balanced:
             batch = self._dealt = self._with_pieces(task, batch)
@@ -251,7 +253,7 @@ class Feed:
     def floats_for_stream(self) -> Tensor | None:
         """The resume points that travel with the latest pass's gradient."""
         # The sum must have each group's point only once.
-        if self.stream is None or self._pieces[0].batch_id.group != self._part:
+        if self.stream is None or self.stream.place(self._pieces[0].batch_id).group != self._part:
             return None
         room = self._trainer.floats.of_stream
         # An absent group's point leaves with the end of its batch, so that it can return quickly.
@@ -304,13 +306,21 @@ class Feed:
     def _current_step(self) -> int:
         return self._position.step
 
-    def batch_of(self, group: int, batch: int, dealt: tuple[int, int] | None) -> BatchId:
+    def batch_of(self, task: Task.Compute) -> BatchId:
+        return self._named(task, task.group, task.batch, task.dealt)
+
+    def _named(
+        self, task: Task.Compute, group: int, batch: int, dealt: tuple[int, int] | None
+    ) -> BatchId:
         batch_id = self._trainer.batch_id(group, batch)
         if dealt is None:
             return batch_id
         position, groups = dealt
-        batch, group = divmod(position, batch_id.groups)
-        return replace(batch_id, group=group, batch=batch, resized_groups=groups or None)
+        turn, place = divmod(position, batch_id.groups)
+        batch_id = replace(batch_id, group=place, batch=turn, resized_groups=groups or None)
+        if self.stream is None or not (used := task.stream_resizes):
+            return batch_id
+        return self.stream.after_resizes(batch_id, Deal.of(groups, used), group, batch)
 
     def _batch_for(self, task: Task.Compute, batch_id: BatchId, *, is_piece: bool = False) -> Any:
         late, self._late = self._late, None
@@ -375,7 +385,7 @@ class Feed:
         try:
             if stream is not None:
                 with limit():
-                    return self._read_stream(stream, batch_id, read, is_check=is_check)
+                    return self._read_stream(stream, placed, read, is_check=is_check)
             if not is_check:
                 return outage.load_or_blame(read, partial(self._load_ahead, placed), limit)
             # The batch's own group finds out whether its source is up.
@@ -394,7 +404,7 @@ class Feed:
         except (LoaderTimeout, Exception) as error:
             # A stream can neither try other batches nor be read past this one.
             if stream is not None:
-                self._await_source(error, launcher.in_stream(batch_id.group))
+                self._await_source(error, launcher.in_stream(placed.group))
             else:
                 report_bad_batch("loading", batch_id, error)
                 self.failure = Done.Raised()
@@ -405,6 +415,7 @@ class Feed:
 
         After any other failure, each warm-up batch gets two tries in a row.
         """
+        batch_id = self.source.place(batch_id)
         if self._has_raised:
             self._next_in_streams.pop(batch_id.group, None)
             self.failure = Done.Raised()

@@ -66,13 +66,14 @@ class Link:
         if trainer.state.device.type == "cuda":
             witness.serve(connection, trainer.state.device)
             ports.serve(connection, trainer.state.device)
-        if isinstance(source, StreamSource):
-            lending.serve(connection, source.latest, source.is_to_come)
-            source.report_progress_to(self._extend_seek)
+        stream = source if isinstance(source, StreamSource) else None
+        if stream is not None:
+            lending.serve(connection, stream.latest, stream.is_to_come)
+            stream.report_progress_to(self._extend_seek)
         host.report_settings(
             trainer.setup.rank,
             trainer.settings.own.encode(),
-            None if source.can_be_resharded else "a stream (an IterableDataset or a Stream)",
+            None if stream is None else "a stream (an IterableDataset or a Stream)",
             trainer.gradients.bucketing.summed_bytes,
             optimizer_state,
             trainer.state.describe_inventory(
@@ -80,6 +81,7 @@ class Link:
             ),
             source.samples,
             source.ends_with_epochs,
+            None if stream is None else stream.limits_of_resize(),
         )
         host.after_each_snapshot(self.snapshots.end)
         host.serve_snapshots(self.snapshots.view)

@@ -283,6 +283,7 @@ mod tests {
                     unused_steps: 0,
                     part,
                     pieces: Vec::new(),
+                    stream_resizes: Vec::new(),
                     purpose: Purpose::Train,
                     is_compared: false,
                     members,

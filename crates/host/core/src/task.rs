@@ -52,6 +52,8 @@ pub enum Task {
         part: Part,
         /// What the pass has beside that part's own batch.
         pieces: Vec<spareline_protocol::Piece>,
+        /// See [`spareline_protocol::Round::stream_resizes`].
+        stream_resizes: Vec<Vec<u64>>,
         purpose: Purpose,
         /// See [`spareline_protocol::Round::is_compared`].
         is_compared: bool,

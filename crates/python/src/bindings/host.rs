@@ -357,6 +357,7 @@ impl Host {
         inventory: (u64, [BTreeMap<String, u64>; 2], Option<u64>),
         samples: Vec<u64>,
         counts_epochs: bool,
+        stream_shards: Option<(Option<u32>, u32)>,
     ) -> PyResult<()> {
         let (order, [unsaved, small], gradient) = inventory;
         let inventory =
@@ -368,6 +369,8 @@ impl Host {
             optimizer_state,
             inventory,
             counts_epochs,
+            stream_shards: stream_shards
+                .map(|(groups, pieces)| spareline_protocol::StreamShards { groups, pieces }),
         };
         self.running().map(|host| host.report_settings(spareline_protocol::Rank(rank), settings))
     }

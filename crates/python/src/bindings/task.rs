@@ -51,7 +51,7 @@ pub enum Task {
     },
     /// After a resize, `dealt` is the batch's position in the data and the present number of
     /// groups.
-    #[pyo3(constructor = (step, group, batch, members, dealt = None, unused_steps = 0, is_check = false, is_compared = false, pieces = Vec::new(), control = None))]
+    #[pyo3(constructor = (step, group, batch, members, dealt = None, unused_steps = 0, is_check = false, is_compared = false, pieces = Vec::new(), control = None, stream_resizes = Vec::new()))]
     Compute {
         step: u64,
         group: u32,
@@ -65,6 +65,8 @@ pub enum Task {
         pieces: Vec<Piece>,
         /// See [`protocol::Round::control`].
         control: Option<u32>,
+        /// See [`protocol::Round::stream_resizes`].
+        stream_resizes: Vec<Vec<u64>>,
     },
     /// The script is to do what follows `step` as its main group, whose earlier one was lost.
     Repeat {
@@ -374,6 +376,7 @@ impl Task {
                 unused_steps,
                 part,
                 pieces,
+                stream_resizes,
                 purpose,
                 is_compared,
                 members,
@@ -386,6 +389,7 @@ impl Task {
                 is_compared: is_compared || purpose == host::Purpose::Check,
                 dealt: part.dealt.map(|it| (it.position, it.groups)),
                 pieces: pieces.into_iter().map(piece).collect(),
+                stream_resizes,
                 unused_steps,
                 members: members.into(),
             },

@@ -10,6 +10,7 @@ from megatron.core.utils import unwrap_model
 from torch import Tensor, nn
 
 from spareline.data.continuation import EarlierData
+from spareline.data.stream_source import reads_a_stream
 from spareline.errors import refusal
 from spareline.export.exported import Exported
 from spareline.integrations.megatron import pretrain
@@ -81,7 +82,8 @@ def load_export(
 def _consumed_samples(
     data: EarlierData, samples_in: Callable[[int], int] | None, accept_repeats: int
 ) -> int:
-    if data.has_gaps or any(it.redealings for it in data.points):
+    is_resized_stream = data.used_batches and reads_a_stream(data.facts)
+    if data.has_gaps or is_resized_stream or any(it.redealings for it in data.points):
         raise refusal(
             "the run has dealt its samples out anew, in a resize or with --from-store, so no count "
             "of samples says which are left",

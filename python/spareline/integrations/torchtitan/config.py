@@ -85,7 +85,7 @@ def experts_counted_per_group(config: Any, groups: int) -> set[int]:
                 "to accept that, return with_spareline(config, count_experts_per_group=True) from "
                 "the recipe; docs/TORCHTITAN.md has the measured difference",
             )
-        if _is_balanced():
+        if is_balanced():
             raise refusal(
                 f'{cause}, and with global_batch = "balanced" a fault would change which it sees',
                 'set global_batch to "constant"',
@@ -138,7 +138,7 @@ def for_one_group(config: Trainer.Config, groups: int, run_seed: int) -> None:
         # torchtitan would draw a seed in each group, and the groups would build different models.
         config.debug.seed = run_seed
 
-    if _has_graphs(config) and not training.cuda_graph_per_microbatch_group and _is_balanced():
+    if _has_graphs(config) and not training.cuda_graph_per_microbatch_group and is_balanced():
         _log.warning(
             'CUDA graphs are off, because global_batch = "balanced" changes the number of '
             "micro-batches; set training.cuda_graph_per_microbatch_group to keep them"
@@ -170,7 +170,7 @@ def _has_graphs(config: Trainer.Config) -> bool:
     return not config.training.disable_cuda_graphs and bool(cuda_graphs_supported())
 
 
-def _is_balanced() -> bool:
+def is_balanced() -> bool:
     return (group := replica_group.current()) is not None and group.slot.is_balanced
 
 

@@ -118,7 +118,7 @@ def _optimizer_state(exported: Exported) -> dict[str, Any]:
 
 def _loader_states(recipe: Trainer.Config, data: EarlierData) -> dict[str, Any]:
     """Each shard is read from its latest resume point, some steps before the checkpoint."""
-    shards = range(len(data.next_batches) * len(data.points))
+    shards = range(data.last_deal()[0].groups * len(data.points))
     workers = min(len(shards), len(os.sched_getaffinity(0)))
     # A recipe may hold functions, which only a fork can hand over.
     context = multiprocessing.get_context("fork")
@@ -134,7 +134,7 @@ def _begin_reading(recipe: Trainer.Config, data: EarlierData) -> None:
 def _loader_state(shard: int) -> Any:
     recipe, data = _reading
     group, rank = divmod(shard, ranks := len(data.points))
-    points, groups = data.points[rank], len(data.next_batches)
+    points, (deal, used) = data.points[rank], data.last_deal()
     assert points.reading is not None
     loaders = GroupLoaders.around(recipe.dataloader).build(
         dp_rank=rank,
@@ -150,6 +150,6 @@ def _loader_state(shard: int) -> Any:
             "the recipe's data loader begins with another batch than the run's did",
             "use the run's recipe, with its data",
         )
-    batch = BatchId(group, data.next_batches[group], rank, groups, ranks, data.seed)
+    batch = source.next_of(BatchId(0, 0, rank, 1, ranks, data.seed), deal, group, used[group])
     with closing(source):
         return {key: it for each in source.readers_at(batch) for key, it in each.state().items()}

@@ -79,8 +79,8 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         data_phases: dict[int, phases.DataPhase] = field(default_factory=dict)
         """Changes of the loader or of the tokens in a step, each by its first step."""
         data_shards: int | None = None
-        """A fixed number of loaders, which the data-parallel ranks of all groups share out. A run
-        from the store, or from torchtitan's checkpoint, can then have fewer ranks than that."""
+        """A fixed number of loaders, which the data-parallel ranks of all groups share out. The
+        run can then begin with fewer ranks than that, and be resized up to so many."""
         start_structured_logger: bool = False
         """Starts that logger once this process has a rank. A script that starts it earlier reads
         `RANK` too soon, so a spare must start over when it gets another rank."""
@@ -209,7 +209,9 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         self._balancing.update_biases(commit.stats)
         self._balancing.qk_clip.clip(commit.stats)
         self._progress["step"] = commit.step
-        microbatches = commit.groups * Sizes.of(self._sizes).at(commit.step - 1)
+        # A balanced run keeps its global batch through a resize.
+        batches = self._groups if settings.is_balanced() else commit.groups
+        microbatches = batches * Sizes.of(self._sizes).at(commit.step - 1)
         tokens = microbatches * self._step_tokens // (self._groups * self._microbatches)
         self._progress["tokens_seen"] += tokens
 

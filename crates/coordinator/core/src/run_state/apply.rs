@@ -142,6 +142,7 @@ impl RunState {
                 self.set_last_step(Some(step));
                 self.set_participants(self.participants.clone(), false, out);
             }
+            Entry::StreamShards(shards) => self.note_stream_shards(shards),
             Entry::CountsEpochs(counts_epochs) => {
                 self.plan.counts_epochs = counts_epochs;
                 self.want_batches_for_all();

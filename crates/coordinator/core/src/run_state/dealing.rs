@@ -32,7 +32,9 @@ impl RunState {
 
     /// Whether a group's batch can be loaded only by reading through those before it.
     pub fn reads_a_stream(&self) -> bool {
-        self.settings(Rank(0)).is_some_and(|it| it.fixed_data_source.is_some())
+        // A new version of the settings has none until a host reports them.
+        let mut logged = self.plan.settings.iter().rev().filter_map(|it| it.of(Rank(0)));
+        logged.next().is_some_and(|it| it.fixed_data_source.is_some())
     }
 
     /// See [`spareline_protocol::Round::stand_ins`].

@@ -229,6 +229,8 @@ pub enum Entry {
     StartStep(u64),
     /// Only stored logs have this, and it changes nothing.
     Verdicts(spareline_protocol::Verdicts),
+    /// See [`spareline_protocol::Settings::stream_shards`].
+    StreamShards(Option<spareline_protocol::StreamShards>),
 }
 
 /// An error in the update of a step, which no host has been seen to apply since.

@@ -17,7 +17,9 @@ impl RunState {
         self.steps.roll_back(rollback, digests, self.absences.len());
         let reached = self.batches_after(rollback.step);
         let sizes = (self.spec.initial_groups(), self.dealt_groups());
-        self.plan.resizes.roll_back(rollback, sizes, reached);
+        if self.plan.resizes.roll_back(rollback, sizes, reached) {
+            self.forget_spent_batches_of_stream();
+        }
     }
 
     /// Call this before an operator's rewind. Its target may have batches that a rollback has given back.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{PlanEvent, SettingsVersion};
+use spareline_protocol::{PlanEvent, SettingsVersion, StreamShards};
 
 use super::resizes::Resizes;
 
@@ -22,6 +22,9 @@ pub(super) struct Plan {
     /// Whether the latest script ends after a number of epochs.
     #[serde(default)]
     pub counts_epochs: bool,
+    /// Those of the latest script.
+    #[serde(default)]
+    pub stream_shards: Option<StreamShards>,
     /// See [`spareline_protocol::Report::missed_earlier`].
     #[serde(default)]
     pub missed_earlier: Vec<u64>,
@@ -40,6 +43,7 @@ impl Default for Plan {
             settings,
             spent_batches: BTreeSet::new(),
             counts_epochs: false,
+            stream_shards: None,
             missed_earlier: Vec::new(),
             start_step: 0,
         }

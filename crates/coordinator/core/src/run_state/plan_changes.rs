@@ -63,7 +63,7 @@ impl RunState {
                     "start that host with another or with the store, which then gets the second copy",
                 ))
             }
-            PlanChange::Rewind { to } => self.check_listed(to),
+            PlanChange::Rewind { to } => self.check_listed(to).and(self.check_stream_rewind(to)),
             PlanChange::ConfirmSave(step) if self.steps.rewinds().is_abandoned(step) => {
                 Err(Refusal::new(
                     format!("the run has gone back to before its checkpoint of step {step}"),
@@ -136,16 +136,7 @@ impl RunState {
                 "wait until the run is training",
             ));
         }
-        let mut settings = self.plan.settings.iter().flat_map(|version| &version.by_rank);
-        match settings.find_map(|(_, settings)| settings.fixed_data_source.as_ref()) {
-            Some(source) if groups != self.spec.groups => Err(Refusal::new(
-                format!(
-                    "the run reads {source}, and what is left of that cannot be dealt to {groups} groups"
-                ),
-                "start a new run of that size with --from-store, and give it the data that is left",
-            )),
-            _ => Ok(()),
-        }
+        self.check_stream_resize(groups)
     }
 
     pub(super) fn change_plan(&mut self, change: PlanChange, out: &mut Vec<Change>) {
@@ -232,6 +223,7 @@ impl RunState {
         // The epochs have no batches for larger steps, and schedules count on the number of steps.
         let most = if self.counts_epochs() { self.spec.initial_groups() } else { groups };
         self.plan.resizes.push(self.position, (self.dealt_groups(), groups.min(most)), batches);
+        self.forget_spent_batches_of_stream();
         self.spec.resized_from = Some(self.spec.initial_groups());
         (self.spec.groups, self.plan.wanted_groups) = (groups, None);
         self.note_event(self.position.next(), PlanEventKind::ResizedTo(groups), out);

@@ -33,13 +33,20 @@ impl Resizes {
     }
 
     /// Deals the batches that were unused at a rollback's target to the present number of groups, if the
-    /// run has been resized since. The groups have gone back to `reached`.
-    pub fn roll_back(&mut self, rollback: Rewind, (initial, now): (u32, u32), reached: Vec<u64>) {
+    /// run has been resized since. The groups have gone back to `reached`. Returns whether it has.
+    pub fn roll_back(
+        &mut self,
+        rollback: Rewind,
+        (initial, now): (u32, u32),
+        reached: Vec<u64>,
+    ) -> bool {
         let kept = self.0.partition_point(|resize| resize.after <= rollback.to);
-        if kept < self.0.len() {
+        let is_resized = kept < self.0.len();
+        if is_resized {
             let then = self.0[..kept].last().map_or(initial, |it| it.groups);
             self.push_on(kept, rollback.step, (then, now), reached);
         }
+        is_resized
     }
 
     /// Adds a resize that follows the first `kept`.
@@ -77,6 +84,11 @@ impl Resizes {
     /// The step that the last resize before this step follows, and the batch that each group had reached.
     pub fn latest(&self, step: Step) -> Option<(Step, &[u64])> {
         self.before(step).pop().map(|it| (it.after, &it.first_batches[..]))
+    }
+
+    /// For each resize before this step, how many batches each group had used since the one before.
+    pub fn history(&self, step: Step) -> Vec<Vec<u64>> {
+        self.before(step).iter().map(|resize| resize.used.clone()).collect()
     }
 
     /// Among how many groups the batches are dealt now, if the run has been resized.
@@ -126,7 +138,7 @@ impl Resizes {
         let Some(last) = resizes.last() else { return Vec::new() };
         let ends = reached.iter().zip(&last.first_batches).take(last.groups as usize);
         let since = ends.map(|(end, start)| end.saturating_sub(*start)).collect();
-        resizes.iter().map(|resize| resize.used.clone()).chain([since]).collect()
+        self.history(step).into_iter().chain([since]).collect()
     }
 }
 

@@ -299,6 +299,7 @@ impl CurrentStep {
                 unused_steps: view.round.unused_steps,
                 part,
                 pieces: view.round.pieces(part.group),
+                stream_resizes: view.round.stream_resizes.clone(),
                 purpose,
                 is_compared: view.round.is_compared,
                 members: view.group()?.clone(),

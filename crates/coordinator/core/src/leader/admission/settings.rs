@@ -3,7 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{HostId, Model, Notice, Rank, Refusal, RefusalKind, Settings};
+use spareline_protocol::{
+    HostId, Model, Notice, Rank, Refusal, RefusalKind, Settings, StreamShards,
+};
 
 use crate::{
     leader::{Presence, View, context::Context},
@@ -16,6 +18,7 @@ pub(super) struct UnloggedSettings {
     by_host: BTreeMap<HostId, (Rank, Settings)>,
     /// What the latest host has said.
     counts_epochs: Option<bool>,
+    stream_shards: Option<Option<StreamShards>>,
 }
 
 impl UnloggedSettings {
@@ -31,6 +34,7 @@ impl UnloggedSettings {
             return cx.tell(host, Notice::Refused(refusal));
         }
         self.counts_epochs = Some(settings.counts_epochs);
+        self.stream_shards = Some(settings.stream_shards);
         if logged.is_none_or(|it| settings.completes(it))
             && rank.0 < run_state.spec().hosts_per_group
         {
@@ -45,7 +49,10 @@ impl UnloggedSettings {
         }
         let Some((_, first)) = self.by_host.values().next() else {
             let news = self.counts_epochs.take().filter(|&it| it != cx.run_state.counts_epochs());
-            return news.map(Entry::CountsEpochs);
+            return news.map(Entry::CountsEpochs).or_else(|| {
+                let shards = self.stream_shards.take()?;
+                (shards != cx.run_state.stream_shards()).then_some(Entry::StreamShards(shards))
+            });
         };
         let alike = self.by_host.values().filter(|(_, settings)| settings == first);
         let mut ranks: Vec<_> = alike.map(|(rank, _)| *rank).collect();

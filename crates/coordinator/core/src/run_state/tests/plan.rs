@@ -1,5 +1,6 @@
 use spareline_protocol::{
     Check, Chunk, ModelInventory, PlanChange, PlanEvent, PlanEventKind, Settings, Shard, ShardId,
+    StreamShards,
 };
 
 use super::*;
@@ -155,6 +156,38 @@ fn a_resize_is_refused_beyond_the_hosts_or_if_the_data_cannot_be_dealt_anew() {
     let settings = Settings { fixed_data_source: Some("a stream".into()), ..Settings::default() };
     append(&mut run_state, Entry::Settings(vec![Rank(0)], settings));
     assert_eq!(accepted(&run_state), [3]);
+    for (groups, expected) in [(None, &[2, 3][..]), (Some(67), &[2, 3, 67])] {
+        append(&mut run_state, Entry::StreamShards(Some(StreamShards { groups, pieces: 1 })));
+        assert_eq!(accepted(&run_state), expected);
+    }
+    // A script that has an end now could not follow.
+    append(&mut run_state, Entry::Plan(PlanChange::Resize(2)));
+    append(&mut run_state, Entry::StreamShards(None));
+    assert_eq!(run_state.wanted_groups(), None);
+}
+
+#[test]
+fn the_round_of_a_stream_says_what_the_groups_had_used_at_each_resize() {
+    let mut run_state = training();
+    let settings = Settings { fixed_data_source: Some("a stream".into()), ..Settings::default() };
+    append(&mut run_state, Entry::Settings(vec![Rank(0)], settings));
+    append(&mut run_state, Entry::StreamShards(Some(StreamShards::default())));
+    for groups in [2, 3] {
+        step(&mut run_state, 0);
+        append(&mut run_state, Entry::Plan(PlanChange::Resize(groups)));
+        step(&mut run_state, 0);
+    }
+    assert_eq!(run_state.round().stream_resizes, [vec![2, 2, 2], vec![2, 2]]);
+    assert!(run_state.stream_resizes(Step(2)).is_empty());
+
+    // A rollback gives the present groups all that was unused at its target.
+    step(&mut run_state, 0);
+    run_state.plan.spent_batches.insert(7);
+    let rollback = spareline_protocol::Rewind { step: Step(6), to: Step(1) };
+    run_state.give_back_batches(rollback, &[]);
+    assert_eq!(run_state.stream_resizes(Step(7)), [vec![1, 1, 1]]);
+    assert!(run_state.plan.spent_batches.is_empty());
+    assert_eq!([1, 3].map(|to| run_state.check_stream_rewind(Step(to)).is_ok()), [true, false]);
 }
 
 #[test]
