@@ -243,6 +243,12 @@ impl Node {
         *life.exit.insert(exit)
     }
 
+    /// Whether its script has exited 0 before its warm-up had ended, without being told to.
+    pub fn has_quit(&self) -> bool {
+        let Life { is_warm, is_released, is_dismissed, .. } = self.life;
+        self.has_exited_cleanly() && !(is_warm || is_released || is_dismissed || self.is_leaving)
+    }
+
     /// Whether its script has exited 0 in the middle of the run, without being told to.
     pub(super) fn has_deserted(&self) -> bool {
         let Life { is_warm, is_released, is_dismissed, .. } = self.life;

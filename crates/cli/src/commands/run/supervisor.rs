@@ -433,11 +433,15 @@ impl<'a> Supervisor<'a> {
         for _ in count..wanted {
             // A host that was stopped comes back first, because its number decides its GPU.
             match self.machine.nodes.iter_mut().find(|node| node.is_leaving) {
-                Some(node) if node.has_ended() => {
+                Some(node) => {
                     node.is_leaving = false;
-                    node.restart_after(Duration::ZERO);
+                    let mut hosts = self.status.hosts.iter().filter(|it| it.slot.is_some());
+                    // A drain may last until the next checkpoint, and a restart cancels it.
+                    if node.has_ended() || !hosts.any(|it| it.name == node.name()) {
+                        node.kill();
+                        node.restart_after(Duration::ZERO);
+                    }
                 }
-                Some(_) => break,
                 None => {
                     let (index, port) = (self.machine.hosts().count(), Port::reserve()?);
                     self.machine.nodes.push(nodes::host(&self.script, index, None, &port)?);
@@ -457,8 +461,28 @@ impl<'a> Supervisor<'a> {
         self.status = status;
     }
 
+    /// Megatron exits 0 if it cannot load a checkpoint. The spares would wait for good.
+    fn check_script_has_not_quit(&self) -> Result<(), Refusal> {
+        let Status { state, hosts, .. } = &self.status;
+        let mut workers = hosts.iter().filter(|it| it.slot.is_some()).peekable();
+        let has_quit =
+            |name: &str| self.machine.hosts().any(|it| it.name() == name && it.has_quit());
+        if *state != State::Starting
+            || workers.peek().is_none()
+            || !workers.all(|it| has_quit(&it.name))
+            || self.machine.is_done()
+        {
+            return Ok(());
+        }
+        Err(Refusal::new(
+            "the script has exited with code 0 on every worker, before it began to train",
+            "its output above may say why",
+        ))
+    }
+
     fn follow(&mut self, exits: &[(usize, ExitStatus)]) -> anyhow::Result<()> {
         self.machine.follow(&self.status, exits)?;
+        self.check_script_has_not_quit()?;
         let Some(&(index, exit)) = exits.last() else { return Ok(()) };
         // Somebody is probably waiting at the terminal, so a script that cannot even start is
         // retried only once for each host.
