@@ -176,7 +176,7 @@ To see where a step's time goes, read [the third table](the-third-table.md). To 
 | [A script that believes in DDP's world](the-scripts-world.md) | The true size before the loop, and two mistakes that show in extra warm-up passes. |
 | [Stopping early](stopping-early.md) | A finish in place of a commit, and why `break` is refused. |
 | [Seeking in a stream](streams.md) | Loader states as a checked cache that travels in the gradient. |
-| [Changing a stream's data, batch and size](changing-a-streams-data-and-size.md) | Phases in the script give a stream a new mixture or batch size. |
+| [Changing a stream's data, batch and size](changing-a-streams-data-and-size.md) | Phases in the script give a stream a new mixture or batch size, and a resize deals its shards out anew. |
 | [A broken crew finishes its pass on zeros](fsdp-on-zeros.md) | The first design for FSDP2, which gave wrong answers. |
 | [torchtitan's trainer](torchtitan.md) | Groups in place of `dp_replicate`, and what comparing with plain torchtitan found. |
 | [Statistics of the global batch](statistics-of-the-global-batch.md) | Expert loads for Qwen3 MoE and gpt-oss, a maximum for QK-clip, and Megatron's Muon. |

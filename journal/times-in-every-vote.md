@@ -40,3 +40,14 @@ At 48 groups of 512 scripted workers, the leader spent 4.2 s of CPU on eight ste
 
 - Under PyTorch nothing names a slow link. An all-to-all ends at the same time on all hosts, so it takes the arrival of each peer's part, which only the simulated exchange reports.
 - Heartbeats still carry the last time of each phase, since deadlines need those before any vote.
+
+## A launch and a recovery
+
+A vote has only the times of its step. For the way into training there were two options.
+
+| Option | Verdict |
+|---|---|
+| Hosts time their stages, and send them with their first vote | Not built. It needs a message, and a new process cannot know when its predecessor died. |
+| The leader notes when reports first show each stage | Built. It has one clock, and the reports that change a host's readiness already pass a lead at once. It cannot see what a process does before it connects. |
+
+The first version took a session's beginning for the time at which a host had connected. A host that moves to its lead opens another session, so the stages now belong to the process.

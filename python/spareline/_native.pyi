@@ -353,6 +353,7 @@ class Done:
             samples: int = 0,
             divisor: float = 1.0,
             is_last_batch: bool = False,
+            tokens: int = 0,
         ) -> None: ...
 
     class Raised(Done): ...

@@ -41,7 +41,9 @@ def main(record: Path, microbatches: int, shards: int, ranks: int) -> None:
             (loss := model(torch.full((1, 2), sample % 7 + 1.0)).sum()).backward()
             total = total + loss.detach()
         time.sleep(0.03)
-        run.step(total, divide_by=len(samples), stats={"counts": counts})
+        run.step(
+            total, divide_by=len(samples), stats={"counts": counts, "tokens": 7 * len(samples)}
+        )
 
     width = LENGTH * 8
     run = spareline.Run(model, torch.optim.SGD(model.parameters(), 1e-3), on_step=on_step)

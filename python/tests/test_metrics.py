@@ -44,10 +44,10 @@ def test_the_largest_integers_of_many_groups_are_not_rounded(groups, bits):
     largest = Metrics(stats={"count": 2**bits - 1})
     metrics = MetricsFormat(largest, torch.device("cpu"))
     _, floats = metrics.pack(largest, None)
-    metrics.read_divisor(floats, groups)
+    metrics.read(floats, groups, "tokens")
     assert metrics.unpack(sum([floats] * groups)) == {"count": groups * (2**bits - 1)}
     with pytest.raises(spareline.BadInputError, match="too large"):
-        metrics.read_divisor(metrics.pack(Metrics(stats={"count": 2**bits}), None)[1], groups)
+        metrics.read(metrics.pack(Metrics(stats={"count": 2**bits}), None)[1], groups, "tokens")
 
 
 def test_a_maximum_is_that_of_the_batches_that_the_step_has():

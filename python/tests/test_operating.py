@@ -2,9 +2,11 @@
 
 import json
 from pathlib import Path
-from signal import SIGTERM
+from signal import SIGKILL, SIGTERM
 
-from cluster import Cluster
+import pytest
+
+from cluster import PATIENCE_S, Cluster
 from cluster.processes import is_running
 
 SCRIPT = Path(__file__).with_name("operating_script.py")
@@ -19,6 +21,14 @@ def test_a_host_comes_back_after_a_stray_sigterm_but_not_after_a_drain(cluster: 
     cluster.train(groups=3)
     cluster.command("drain", "h1")
     cluster.until("it had left", lambda: "h1 has left the run before its end" in cluster.output())
+
+
+def test_a_script_that_exits_before_it_trains_leaves_no_spare_waiting(cluster: Cluster):
+    script = cluster.out / "quits.py"
+    script.write_text("import spareline\nspareline.init_process_group()\n")
+    cluster.launch("--groups 1 --hosts-per-group 2 --spares 1 --coordinators 1", script)
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert "exited with code 0 on every worker" in cluster.output()
 
 
 def test_the_profile_and_the_list_of_hosts_name_a_slow_loader(cluster: Cluster):
@@ -39,6 +49,39 @@ def test_the_profile_and_the_list_of_hosts_name_a_slow_loader(cluster: Cluster):
     assert phases.keys() >= {"update", "pass", "checks", "exchange", "commit", "sync", "connect"}
     assert phases["pass"]["longest_s"] >= 0.1 and phases["load"]["longest_s"] >= 0.1
     assert "the data loader" in cluster.command("profile")
+
+
+def test_the_profile_shows_a_launch_a_return_and_a_replay(cluster: Cluster):
+    def profile(what: str) -> tuple[dict, list[str]]:
+        found = json.loads(cluster.command("profile", what, "--json"))
+        assert sum(it["mean_s"] for it in found["uses"]) <= found["took_s"] + 1e-6
+        assert all(it["half_s"] <= it["p90_s"] <= it["last_s"] for it in found["stages"])
+        return found, [it["stage"] for it in found["stages"]]
+
+    launch = "--groups 3 --spares 0 --coordinators 1 --checkpoint-every 1000", SCRIPT, cluster.out
+    cluster.launch(*launch)
+    cluster.train(groups=3)
+    found, stages = profile("--launch")
+    assert (found["groups"], found["workers"]) == ([0, 1, 2], 3)
+    assert {"warmed_up", "has_state", "admitted"} < set(stages) and stages[-1] == "committed"
+    with pytest.raises(AssertionError, match="has seen no recovery"):
+        profile("--recovery")
+
+    cluster.send(SIGKILL, victim := cluster.holder(1))
+    cluster.train(groups=2, steps=1)
+    cluster.train(groups=3, steps=1)
+    found, stages = profile("--recovery")
+    assert (found["groups"], found["last"]["host"]) == ([1], victim)
+    assert stages[:2] == ["left_out", "connected"] and "replayed" not in stages
+    assert sum(it["mean_s"] for it in found["uses"]) == pytest.approx(found["took_s"])
+    text = cluster.command("profile", "--recovery", "--trace", trace := cluster.out / "trace.json")
+    assert "the recovery of g1" in text and "the state from other groups" in text
+    assert "warmed up" in {it["name"] for it in json.loads(trace.read_text())["traceEvents"]}
+
+    cluster.black_out()
+    cluster.launch(*launch)
+    cluster.train(groups=3)
+    assert profile("--launch")[1].count("replayed") == 1
 
 
 def test_a_host_whose_loader_is_slow_or_hangs_makes_way_for_a_spare(cluster: Cluster):

@@ -193,8 +193,11 @@ def test_resizes_lose_no_sample_through_a_kill_a_power_cut_a_rewind_and_a_new_ru
     cluster.command("rewind", "--to", target)  # Its resume points know of no resize.
     cluster.command("resume")
     train_with(sizes[1])
+    cluster.command("hold", "--wait")
+    tokens = cluster.status()["tokens"]
     cluster.stop()
     first = samples_by_step(record, max(cluster.commits()))
+    assert tokens == 7 * sum(map(len, first.values()))
     assert mode != "balanced" or set(map(len, first.values())) == {2 * groups * ranks}
 
     store, cluster.dir = cluster.dir / "store", cluster.out / "second"

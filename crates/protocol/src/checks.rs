@@ -120,6 +120,9 @@ pub struct Summary {
     /// it reports is not divided yet.
     #[serde(default)]
     pub divisor: f32,
+    /// What this rank adds to the run's count of tokens.
+    #[serde(default)]
+    pub tokens: u64,
 }
 
 impl Summary {
@@ -141,6 +144,7 @@ impl std::iter::Sum for Summary {
             extras_may_differ: all.extras_may_differ || piece.extras_may_differ,
             samples: all.samples.saturating_add(piece.samples),
             divisor: all.divisor.max(piece.divisor),
+            tokens: all.tokens.saturating_add(piece.tokens),
         })
     }
 }

@@ -19,3 +19,5 @@ class PassResult(NamedTuple):
     #: The batch's `divide_by`, which is its weight in the step's loss.
     divisor: float = 1
     buffers_norm: float = 0
+    #: Those of the group's batch, if the script counts them. Rank 0 counts for its group.
+    tokens: int = 0

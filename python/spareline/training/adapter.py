@@ -70,6 +70,10 @@ class Adapter:
         """Says that the trainer's `divide_by` corrects no count of tokens that a script reduces."""
         self._loop.checks.warmup.may_count_tokens = False
 
+    def counts_tokens_in(self, statistic: str) -> None:
+        """Says which of the `stats` the metrics count as tokens."""
+        self._loop.trainer.floats.tokens_in = statistic
+
     def sums_gradients(self) -> None:
         """Says that the ranks add up their gradients, and that `divide_by` allows for that."""
         self._loop.checks.warmup.may_sum_gradients = True

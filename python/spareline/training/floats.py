@@ -14,6 +14,8 @@ class Floats:
         self._device = device
         self.metrics = MetricsFormat(Metrics(), device)
         self.of_stream = 0
+        #: The statistic that the coordinators count as tokens.
+        self.tokens_in = "tokens"
 
     @property
     def stream_offset(self) -> int:

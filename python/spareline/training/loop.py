@@ -353,6 +353,7 @@ class Loop:
             feed.samples,
             result.divisor,
             feed.has_last_batch,
+            result.tokens,
         )
         checks.before_answer(done, self.position.step)
         self.position.may_hold_garbage = False

@@ -184,9 +184,13 @@ class MetricsFormat:
         values = [self._tensor(0 if each is None else each).flatten() for each in given]
         return torch.cat(values).cpu().float().nan_to_num()
 
-    def read_divisor(self, floats: Tensor, groups: int) -> float:
-        """Waits for what `pack` has given, and refuses an integer that would be rounded."""
+    def read(self, floats: Tensor, groups: int, tokens_in: str) -> tuple[float, int]:
+        """Waits for what `pack` has given, and refuses an integer that would be rounded.
+
+        Returns the divisor, and the sum of the statistic `tokens_in` if that is a count.
+        """
         floats, shift = floats[: self.floats].cpu(), _DIGIT_BITS * (_DIGITS - 1)
+        tokens = 0
         bits = min(_FLOAT64_BITS, _FLOAT32_BITS + shift - (groups - 1).bit_length())
         pieces = floats[1:].split(self._sizes) if self.floats else ()
         for (name, each), piece in zip(self._statistics.items(), pieces, strict=False):
@@ -197,7 +201,9 @@ class MetricsFormat:
                     "be summed exactly",
                     "pass it as a float, or count in larger units",
                 )
-        return float(floats[0]) if self.floats else 1
+            if name == tokens_in and each.is_integer and piece.isfinite().all():
+                tokens = max(0, int(_from_digits(piece).sum()))
+        return float(floats[0]) if self.floats else 1, tokens
 
     def unpack(self, summed: Tensor) -> dict[str, Number]:
         """The statistics, from the sum of all groups' floats."""

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_protocol::{Milestone, Step, StepPhase, StoredSumsMode};
-use spareline_sim::{Fault, Node, Shape, World};
+use spareline_sim::{Disk, Fault, Node, Shape, World};
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 
@@ -79,5 +79,30 @@ fn the_phases_of_a_step_add_up_to_its_length() {
             let last = Milestone::ALL.map(|it| step.finishes[it as usize].unwrap()[2]);
             assert!(last[..6].is_sorted() && last[7].abs_diff(step.took) < SECOND / 50, "{step:?}");
         }
+    }
+}
+
+#[test]
+fn a_launch_and_a_return_show_each_stage_also_behind_a_lead() {
+    for (relays, own_exchange) in [(false, false), (true, false), (true, true)] {
+        let mut shape = shape(relays, own_exchange);
+        shape.spec.min_groups = 3;
+        let mut world = at_step(shape, 1, 20);
+        let arrivals = world.arrivals().unwrap();
+        assert_eq!((arrivals.launch.unwrap().workers, arrivals.recoveries.len()), (16, 0));
+
+        let node = holder(&world, "g2r3");
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, SECOND * 7);
+        let is_back = |it: &World| it.arrivals().is_some_and(|it| !it.recoveries.is_empty());
+        assert_eq!(world.run_until(SECOND * 100, is_back), Ok(true));
+        let it = world.arrivals().unwrap().recoveries.remove(0);
+        assert_eq!((it.groups.len(), it.workers, &it.last.host[..]), (1, 4, world.name(node)));
+        assert_eq!(it.last.slow_in, "its process to start");
+        assert!((it.last.took_s - 7.0).abs() < 1.5, "{it:?}");
+        let row = |label| it.stages.iter().find(|it| it.label == label).unwrap();
+        // Its mates have kept their processes.
+        assert!(row("warmed up").half_s == 0.0 && row("warmed up").last_s > 7.0, "{it:?}");
+        assert!(row("has the state").last_s <= row("admitted").last_s, "{it:?}");
+        assert!((it.uses.iter().map(|it| it.mean_s).sum::<f64>() - it.took_s).abs() < 1e-6);
     }
 }

@@ -76,6 +76,7 @@ impl Metrics {
         self.gauge("awaits_data", "1 while the training data cannot be loaded", status.awaits_data);
         self.gauge("warnings", "The warnings in the status", status.warnings.len() as f64);
         self.counter("samples", "The samples in committed steps", status.samples as f64);
+        self.counter("tokens", "The tokens in committed steps", status.tokens as f64);
         self.counter("restores", "Restores from a checkpoint", status.restores as f64);
         self.gauge(
             "evaluation_seconds",

@@ -145,7 +145,7 @@ pub enum Done {
         digest: u64,
     },
     Rendezvous {},
-    #[pyo3(constructor = (summary, digest, loss, stop_asked_in, samples = 0, divisor = 1.0, is_last_batch = false))]
+    #[pyo3(constructor = (summary, digest, loss, stop_asked_in, samples = 0, divisor = 1.0, is_last_batch = false, tokens = 0))]
     Computed {
         /// The squared norm, the sum and the hash of the gradient, `extras_hash`, `extras`,
         /// `extras_may_differ` and `may_be_noisy`.
@@ -157,6 +157,7 @@ pub enum Done {
         /// What `loss` has been divided by, unless that is 0.
         divisor: f32,
         is_last_batch: bool,
+        tokens: u64,
     },
     Raised {},
     SourceDown {},
@@ -472,6 +473,7 @@ impl From<Done> for host::Done {
                 samples,
                 divisor,
                 is_last_batch,
+                tokens,
             } => {
                 let (norm_squared, sum, hash, extras_hash, extras, extras_may_differ, may_be_noisy) =
                     summary;
@@ -488,6 +490,7 @@ impl From<Done> for host::Done {
                         may_be_noisy,
                         samples,
                         divisor,
+                        tokens,
                     },
                     digest: Digest(digest),
                     loss: loss.map(|it| if divisor == 0.0 { it } else { it * divisor }),

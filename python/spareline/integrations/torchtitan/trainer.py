@@ -159,6 +159,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
                 start_step=self._progress["step"],
             )
             self.run.adapter.sums_gradients()
+            self.run.adapter.counts_tokens_in("loss_tokens")
             self._graphs = Graphs(self, self.run)
             for experts in self._expert_counts:
                 self.run.adapter.counts_experts_per_group(experts)

@@ -6,7 +6,7 @@ use spareline_coordinator_core::{machine::Effect, run_state::Change};
 use spareline_monitor::{
     metrics,
     status::{
-        Detail, Status,
+        ArrivalProfiles, Detail, Status,
         builder::{KnownCoordinator, StatusBuilder},
     },
 };
@@ -38,7 +38,8 @@ impl World {
         if !is_unusual && !is_scraped {
             return;
         }
-        let (status, unix_s) = self.status_of(node).expect("it is up");
+        let detail = if is_scraped { Detail::Overview(None) } else { Detail::Hosts };
+        let (status, unix_s) = self.status_of(node, detail).expect("it is up");
         if is_scraped {
             let coordinator = &mut self.coordinators[me];
             metrics::render(&status, &coordinator.timeline.snapshot(unix_s, status.evaluated_s));
@@ -48,11 +49,16 @@ impl World {
 
     /// What `spareline status` would get from the leader.
     pub fn status(&self) -> Option<Status> {
-        Some(self.status_of(self.leader()?)?.0)
+        Some(self.status_of(self.leader()?, Detail::Hosts)?.0)
+    }
+
+    /// What `spareline profile` would get from the leader for a launch or a recovery.
+    pub fn arrivals(&self) -> Option<ArrivalProfiles> {
+        Some(self.status_of(self.leader()?, Detail::Arrivals(u32::MAX))?.0.arrivals)
     }
 
     /// A coordinator's status, and the wall clock that it is for.
-    fn status_of(&self, node: Node) -> Option<(Status, f64)> {
+    fn status_of(&self, node: Node, detail: Detail) -> Option<(Status, f64)> {
         let me = node.0 - self.hosts.len();
         let (machine, timeline) =
             (self.coordinators[me].machine.as_ref()?, &self.coordinators[me].timeline);
@@ -73,6 +79,6 @@ impl World {
             timeline,
             unix_s,
         };
-        Some((builder.status(Detail::Hosts), unix_s))
+        Some((builder.status(detail), unix_s))
     }
 }

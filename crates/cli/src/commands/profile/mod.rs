@@ -1,5 +1,6 @@
-//! `spareline profile`: where the time of the latest steps went.
+//! `spareline profile`: where the time of the latest steps went, or that of a launch or a recovery.
 
+mod arrivals;
 mod trace;
 
 use std::{
@@ -9,12 +10,12 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use spareline_coordinator::status::{Detail, Profile, Timetable};
+use spareline_coordinator::status::{ArrivalProfile, Detail, Profile, TimeUse, Timetable};
 use spareline_protocol::{Milestone, Refusal, StepPhase};
 
 use crate::{exit::Exit, options, runtime, table};
 
-/// Show where the time of the latest steps went, and who was last
+/// Show where the time of the latest steps, the launch or a recovery went, and who was last
 ///
 /// Every worker always times its phases, so this needs no setting and does not slow the run. Times count
 /// from the previous step's commit.
@@ -26,35 +27,55 @@ pub struct Args {
     /// How many of the latest steps to show, at most 100
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=100))]
     steps: u32,
+    /// Show the job's launch in place of the steps
+    #[arg(long, conflicts_with_all = ["steps", "recovery"])]
+    launch: bool,
+    /// Show the latest recovery in place of the steps, or the one that lies N back, up to 10
+    #[arg(long, value_name = "N", num_args = 0..=1, default_missing_value = "1", conflicts_with = "steps")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=10))]
+    recovery: Option<u32>,
     /// Print JSON, with times in seconds
     #[arg(long)]
     json: bool,
-    /// Also write the steps to this file, as a trace that Perfetto opens
+    /// Also write the same to this file, as a trace that Perfetto opens
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
-    let status = runtime::block_on(async {
-        Ok(args.cluster.client()?.current_status(Detail::Profile(args.steps)).await?)
-    })?;
-    let Some(profile) = status.profile else {
-        bail!(Refusal::new(
-            "the leading coordinator has not yet seen two steps commit in a row",
-            "try again once the run trains; `spareline status` shows what it is doing",
-        ));
+    let is_arrival = args.launch || args.recovery.is_some();
+    let detail = match is_arrival {
+        true => Detail::Arrivals(args.recovery.unwrap_or(0)),
+        false => Detail::Profile(args.steps),
+    };
+    let status =
+        runtime::block_on(async { Ok(args.cluster.client()?.current_status(detail).await?) })?;
+    let (text, json, trace) = if is_arrival {
+        let it = arrivals::choose(status.arrivals, args.recovery)?;
+        (render_arrival(&it, args.launch), serde_json::to_string(&it)?, trace::of_arrival(&it))
+    } else {
+        let Some(it) = status.profile else {
+            bail!(Refusal::new(
+                "the leading coordinator has not yet seen two steps commit in a row",
+                "try again once the run trains; `spareline status` shows what it is doing",
+            ));
+        };
+        (render(&it), serde_json::to_string(&it)?, trace::of(&it.each_step))
     };
     if let Some(path) = &args.trace {
-        fs::write(path, trace::of(&profile.each_step).to_string())
+        fs::write(path, trace.to_string())
             .with_context(|| format!("cannot write the trace to {}", path.display()))?;
     }
-    let text = if args.json { serde_json::to_string(&profile)? } else { render(&profile) };
-    writeln!(io::stdout().lock(), "{text}")?;
+    writeln!(io::stdout().lock(), "{}", if args.json { json } else { text })?;
     Ok(Exit::Success)
 }
 
 fn ms(seconds: f64) -> String {
     format!("{:.1}", 1000.0 * seconds)
+}
+
+fn seconds(seconds: f64) -> String {
+    format!("{seconds:.2}")
 }
 
 fn render(profile: &Profile) -> String {
@@ -65,9 +86,23 @@ fn render(profile: &Profile) -> String {
         ms(typical.step_s),
         ms(slowest.step_s)
     );
-    let parts =
-        [vec![head], milestones(profile), uses(profile), beside(profile), laggards(profile)];
+    let parts = [
+        vec![head],
+        milestones(profile),
+        uses(&profile.uses, ms),
+        beside(profile),
+        laggards(profile),
+    ];
     Vec::from_iter(parts.iter().filter(|it| !it.is_empty()).map(|it| it.join("\n"))).join("\n\n")
+}
+
+fn render_arrival(it: &ArrivalProfile, is_launch: bool) -> String {
+    let (what, workers, took) = (arrivals::headline(it, is_launch), it.workers, seconds(it.took_s));
+    let plural = if workers == 1 { "" } else { "s" };
+    let head = format!("{what}, on {workers} worker{plural}, in seconds: it took {took}");
+    let tables =
+        [arrivals::stages(it, seconds), uses(&it.uses, seconds), arrivals::last(it, seconds)];
+    format!("{head}\n\n{}", tables.map(|it| it.join("\n")).join("\n\n"))
 }
 
 fn milestones(profile: &Profile) -> Vec<String> {
@@ -84,13 +119,18 @@ fn milestones(profile: &Profile) -> Vec<String> {
     table::lines(head, Milestone::ALL.into_iter().filter_map(row))
 }
 
-fn uses(profile: &Profile) -> Vec<String> {
-    let all: f64 = profile.uses.iter().map(|it| it.mean_s).sum();
-    let rows = profile.uses.chunk_by(|a, b| a.kind == b.kind).map(|uses| {
+fn uses(uses: &[TimeUse], unit: fn(f64) -> String) -> Vec<String> {
+    let all: f64 = uses.iter().map(|it| it.mean_s).sum();
+    let rows = uses.chunk_by(|a, b| a.kind == b.kind).map(|uses| {
         let total: f64 = uses.iter().map(|it| it.mean_s).sum();
-        let shown = uses.iter().filter(|it| ms(it.mean_s) != ms(0.0));
-        let parts = Vec::from_iter(shown.map(|it| format!("{} {}", it.what, ms(it.mean_s))));
-        [uses[0].kind.clone(), ms(total), format!("{:.1}%", 100.0 * total / all), parts.join(", ")]
+        let shown = uses.iter().filter(|it| unit(it.mean_s) != unit(0.0));
+        let parts = Vec::from_iter(shown.map(|it| format!("{} {}", it.what, unit(it.mean_s))));
+        [
+            uses[0].kind.clone(),
+            unit(total),
+            format!("{:.1}%", 100.0 * total / all),
+            parts.join(", "),
+        ]
     });
     table::lines(["THE MEAN WORKER", "TIME", "SHARE", "ON WHAT"], rows)
 }

@@ -31,6 +31,11 @@ impl Leader {
         &self.timings
     }
 
+    /// Where the time of the latest launch and recoveries went.
+    pub fn arrivals(&self) -> &super::Arrivals {
+        &self.arrivals
+    }
+
     /// The hosts that still have their slots, although their delays have cost more than a swap.
     pub fn verdicts(&self) -> impl Iterator<Item = &super::Verdict> {
         self.faults.verdicts()

@@ -22,6 +22,9 @@ pub struct Annals {
     /// The samples of all committed steps, those that were taken back later included.
     #[serde(default)]
     pub samples: u64,
+    /// Their tokens, as far as the script has counted them.
+    #[serde(default)]
+    pub tokens: u64,
 }
 
 /// What goes with a [`FaultRecord`].

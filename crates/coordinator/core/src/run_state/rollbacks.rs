@@ -268,7 +268,7 @@ impl RunState {
     pub(super) fn log_passes(&mut self, fingerprint: Digest, passes: &[(GroupId, Summary)]) {
         let norms = passes.iter().map(|(_, it)| it.norm_squared.sqrt()).collect();
         let (steps, catalog, it) = (&self.steps, &self.catalog, &mut self.rollbacks);
-        let samples = passes.iter().map(|it| it.1).sum::<Summary>().samples;
+        let Summary { samples, tokens, .. } = passes.iter().map(|it| it.1).sum();
         it.note_seal(steps.last(), seal(fingerprint, LoggedPasses::extras_of(passes)));
         let extras = Some(LoggedPasses::extras_of(passes));
         it.passes.insert(steps.last(), LoggedPasses { fingerprint, extras, norms, samples });
@@ -280,6 +280,7 @@ impl RunState {
         it.passes.extract_if(..steps.first_digested(), |&step, _| !begins_replay(step)).count();
         self.steps.note_samples(samples);
         self.annals.samples = self.annals.samples.saturating_add(samples);
+        self.annals.tokens = self.annals.tokens.saturating_add(tokens);
     }
 
     /// Call this with the consequences of every entry.

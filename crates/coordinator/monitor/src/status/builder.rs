@@ -11,7 +11,7 @@ use spareline_protocol::{Ending, Now, Reduction, Refusal, RunSpec, Step};
 
 use super::{
     Checkpoints, CoordinatorRole, CoordinatorStatus, Detail, RestoreProgress, Skipped, State,
-    Status, Stopping, TierStatus,
+    Status, Stopping, TierStatus, arrivals,
     hosts::{count_hosts, overdue_step},
     machines::{phase_times, rank_machines},
     profile::{Profile, STEPS_ON_PAGE, profile},
@@ -99,6 +99,13 @@ impl StatusBuilder<'_> {
                 }
                 _ => None,
             };
+            let arrivals = |count| Some(arrivals::profiles(run_state, leader?.arrivals(), count));
+            status.arrivals = match detail {
+                Detail::Arrivals(count) => arrivals(count as usize),
+                Detail::Overview(_) => arrivals(1),
+                _ => None,
+            }
+            .unwrap_or_default();
             status.checkpoints.is_store_outdated |=
                 spec.store.is_some() && leader.is_some_and(|it| it.has_unlogged_loss(run_state));
             status.checkpoints.is_confirming_store =
@@ -466,7 +473,7 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
     status.retries = run_state.reviews().back_offs;
     status.awaits_data = run_state.reviews().awaits_data && run_state.phase().is_working();
     status.checks = run_state.reviews().counts;
-    status.samples = run_state.annals().samples;
+    (status.samples, status.tokens) = (run_state.annals().samples, run_state.annals().tokens);
     status.evictions_by_cause = run_state.annals().faults_by_cause().to_vec();
     status.checkpoints = Checkpoints {
         every_steps: run_state.spec().checkpoint_every_steps,

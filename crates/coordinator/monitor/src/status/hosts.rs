@@ -111,7 +111,9 @@ fn listed(run_state: &RunState, detail: Detail) -> Vec<HostId> {
         Detail::Overview(Some(group)) => {
             run_state.spec().members(group).filter_map(|slot| assignments.holder(slot)).collect()
         }
-        Detail::Overview(None) | Detail::Summary | Detail::Profile(_) => Vec::new(),
+        Detail::Overview(None) | Detail::Summary | Detail::Profile(_) | Detail::Arrivals(_) => {
+            Vec::new()
+        }
     }
 }
 

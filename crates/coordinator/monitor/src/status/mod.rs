@@ -1,5 +1,6 @@
 //! The status of a run, as `spareline status`, the page and the metrics show it.
 
+mod arrivals;
 pub mod builder;
 pub mod hosts;
 pub mod machines;
@@ -11,6 +12,7 @@ pub use spareline_coordinator_core::run_state::{Cordon, CordonedBy};
 use spareline_protocol::{Generation, GroupId, Origin, PlanEvent, RunEnd, Slot, Step, StepPhase};
 use strum::{Display, IntoStaticStr, VariantArray};
 
+pub use self::arrivals::{ArrivalProfile, ArrivalProfiles, LastToArrive, StageReached};
 pub use self::profile::{Laggard, PhaseProfile, Profile, Reached, StepProfile, TimeUse, Timetable};
 use crate::timeline::Totals;
 
@@ -117,6 +119,9 @@ pub struct Status {
     /// Where the time of the latest steps went. Only a leader has it, and only at [`Detail::Profile`] and,
     /// without the single steps, at [`Detail::Overview`].
     pub profile: Option<Profile>,
+    /// Where the time of the launch and of the latest recoveries went. Only a leader has it, and only at
+    /// [`Detail::Arrivals`] and, with one recovery, at [`Detail::Overview`].
+    pub arrivals: ArrivalProfiles,
     /// The batches that were skipped.
     pub skipped: Skipped,
     /// How many batches were recomputed to check a machine, and what came of that.
@@ -130,6 +135,9 @@ pub struct Status {
     /// The samples in all committed steps, or 0 if the script does not count them.
     #[serde(default)]
     pub samples: u64,
+    /// The tokens in them, or 0 if the script does not count them.
+    #[serde(default)]
+    pub tokens: u64,
     /// The time that the run has trained for, and what part of that it has lost to each cause.
     #[serde(default)]
     pub totals: Totals,
@@ -226,6 +234,8 @@ pub enum Detail {
     Overview(Option<GroupId>),
     /// The summary, with the profile of this many of the latest steps.
     Profile(u32),
+    /// The summary, with the profiles of the launch and of this many of the latest recoveries.
+    Arrivals(u32),
 }
 
 /// What a run is doing, as operators are shown it.

@@ -145,6 +145,13 @@ async fn the_page_tells_the_snapshot_of_a_large_run() {
         "last": [{"host": "h7", "machine": "m0", "phase": "load", "steps": 10, "cost_s": 6}],
     });
     status.profile = serde_json::from_value(profile).unwrap();
+    let recovery = serde_json::json!({
+        "step": 640, "groups": [3], "workers": 64, "took_s": 41,
+        "stages": [{"stage": "met", "label": "met its group", "half_s": 30, "p90_s": 30, "last_s": 31.5}],
+        "uses": [{"kind": "waiting", "what": "a slot", "mean_s": 2}],
+        "last": {"host": "h9", "machine": "m1", "slow_in": "the warm-up", "took_s": 28},
+    });
+    status.arrivals.recoveries.push(serde_json::from_value(recovery).unwrap());
     let snapshot = rig.snapshot();
     let router = super::files()
         .route("/overview", get(async move || Json(status)))
@@ -154,6 +161,9 @@ async fn the_page_tells_the_snapshot_of_a_large_run() {
     for expected in [
         ">Reduced</h1>",
         "46 of 48",
+        "The recovery of 1 group, up to step 640",
+        "<td>met its group</td><td>30.00 s</td><td>30.00 s</td><td>31.50 s</td>",
+        "h9 was last, with 28.00 s for the warm-up",
         "g17r42 on h1130: its work did not finish",
         "h3213, from h554",
         "waiting for a host",

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Incarnation, Now, Peer, Rank, Report, Step};
+use spareline_protocol::{Hello, Incarnation, Now, Peer, Rank, Report, Step};
 
 use crate::run_state::Role;
 
@@ -39,6 +39,7 @@ pub struct Session {
     pub(crate) finished_at: Now,
     /// How it has fared since its group last changed.
     pub(crate) rejoin: Rejoin,
+    pub(crate) stages: Stages,
     /// When it first reported its present trouble.
     pub(crate) troubled_at: Now,
     /// When this leader gave it its slot.
@@ -94,6 +95,44 @@ impl Rejoin {
                 self.first_restart_at = now;
             }
             (self.restarts, self.last_restart_at) = (self.restarts + 1, now);
+        }
+    }
+}
+
+/// When a host last reported each stage on its way into training. Only operators are shown these.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Stages {
+    process: Option<Incarnation>,
+    pub connected_at: Now,
+    pub warmed_up_at: Now,
+    pub met_at: Now,
+    pub state_at: Now,
+}
+
+impl Stages {
+    /// A process keeps them when it connects again, as it does to reach the leader through a lead.
+    pub fn at_hello(mut self, now: Now, last: &Report, hello: &Hello) -> Self {
+        let process = Some(hello.identity.peer.incarnation);
+        if self.process == process {
+            self.note(now, last, &hello.report);
+        } else {
+            self = Self { process, connected_at: now, ..Self::default() };
+            self.note(now, &Report::default(), &hello.report);
+        }
+        self
+    }
+
+    /// Takes note of the report that follows `last`.
+    pub fn note(&mut self, now: Now, last: &Report, report: &Report) {
+        let state = |it: &Report| it.holding.map(|holding| (it.restore, holding.rank));
+        if last.start_step.is_none() && report.start_step.is_some() {
+            self.warmed_up_at = now;
+        }
+        if report.ready_for > last.ready_for {
+            self.met_at = now;
+        }
+        if state(report).is_some() && state(report) != state(last) {
+            self.state_at = now;
         }
     }
 }

@@ -186,6 +186,7 @@ impl HostTable {
         let assignment = known.map(|(_, version)| (record.role, version));
         let session = &mut self.sessions[host.index()];
         *session = Session {
+            stages: session.stages.at_hello(now, &session.report, &hello),
             staying_at: now.saturating_sub(hello.leaving_for),
             link: Some(link),
             number: hello.session,
@@ -263,6 +264,7 @@ impl HostTable {
             || report.trouble != session.report.trouble
             || report.reception != session.report.reception && self.votes.is_complete();
         session.rejoin.note(now, &session.report, &report);
+        session.stages.note(now, &session.report, &report);
         session.has_seen_state |= report.shows_state();
         session.report = report;
         self.summarize(run_state, host);

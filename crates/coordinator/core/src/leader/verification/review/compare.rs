@@ -286,6 +286,7 @@ mod tests {
             extras: None,
             may_be_noisy: false,
             divisor: 0.0,
+            tokens: 0,
             extras_may_differ: false,
             samples: 0,
         })
