@@ -59,3 +59,11 @@ def test_a_setting_is_an_input(place: str):
 
 def test_a_data_set_in_nested_lists_is_not_read_whole():
     assert len(str(describe(partial(step, settings=[[0] * 2048] * 2048)))) < 1 << 20
+
+
+def test_a_value_that_many_closures_bring_is_read_once(monkeypatch):
+    read, patterns = [], [torch.zeros(1), torch.ones(1)]
+    monkeypatch.setattr(inputs, "checksum", read.append)
+    values = [("pattern", it) for it in patterns * 3]
+    inputs.of_values(values, [], Search([lambda: None], [], torch.nn.Identity()))
+    assert list(map(id, read)) == list(map(id, patterns))

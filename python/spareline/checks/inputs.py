@@ -68,7 +68,8 @@ def of_values(
     values: Iterable[tuple[str, object]], code: Iterable[ast.AST], search: Search
 ) -> list[object]:
     """The named values, the arguments that functions hold, and the environment that these name."""
-    values = [*values, *_bound_arguments(search)]
+    # Each of a model's closures brings the values of all those that have the same code.
+    values = {(it[0], id(it[1])): it for it in (*values, *_bound_arguments(search))}.values()
     constants = (it.value for it in code if isinstance(it, ast.Constant))
     texts = {it for it in (*constants, *(it for _, it in values)) if type(it) is str}
     environment = sorted((it, os.environ[it]) for it in texts.intersection(os.environ))
