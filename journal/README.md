@@ -21,7 +21,7 @@ An entry describes the code and the figures as they were when it was written. [B
 7. [A slow machine is replaced once waiting has cost as much as replacing it.](the-rule-of-cost.md) Fixed thresholds erred on both sides.
 8. [A suspect batch is computed again on another machine.](try-it-elsewhere.md) That tells bad data from a bad GPU.
 9. [One rank of a sharded group can be replaced alone](replacing-a-rank.md), because the script's process groups are proxies that can reconnect.
-10. [A script can use PyTorch's own process groups instead.](native-process-groups.md) That allows DeepEP and collectives in CUDA graphs, but a fault then restarts the whole group.
+10. [Large runs on GPUs use PyTorch's own process groups instead.](native-process-groups.md) That allows DeepEP and collectives in CUDA graphs, but a fault then restarts the whole group.
 11. [A returning group gets the state in one transfer over NCCL](rejoining-in-one-round.md), after it has warmed up.
 
 ### Restarting the whole run
