@@ -353,11 +353,21 @@ impl Store {
         shard: &Shard,
         rate_limit: &RateLimit,
     ) -> Result<Bytes, StoreError> {
-        let reads = self.reads(run, shard, rate_limit).await?.buffered(PARTS_IN_FLIGHT);
+        let reads = self.unchecked_parts(run, shard, rate_limit).await?;
         let bytes = gather(shard, buffer_for(shard).map_err(unavailable)?, reads).await?;
         let bytes = bytes.ok_or_else(|| wrong_checksum(run, shard))?;
         rate_limit.wait_for_bytes(shard.size_bytes).await;
         Ok(bytes)
+    }
+
+    /// A shard's parts in their order, for a caller that hashes them itself and then calls [`Self::end_read`].
+    pub(crate) async fn unchecked_parts(
+        &self,
+        run: RunId,
+        shard: &Shard,
+        rate_limit: &RateLimit,
+    ) -> Result<impl Stream<Item = Result<Vec<Bytes>, StoreError>>, StoreError> {
+        Ok(self.reads(run, shard, rate_limit).await?.buffered(PARTS_IN_FLIGHT))
     }
 
     /// Verifies a shard's checksum, and keeps only two of its parts in memory. With a checkpoint's
@@ -381,7 +391,18 @@ impl Store {
             })
         };
         let reads = self.reads(run, shard, rate_limit).await?.buffered(2);
-        if reads.try_fold(Box::default(), hash).await?.finalize() != shard.checksum {
+        let hasher = reads.try_fold(Box::default(), hash).await?;
+        Self::end_read(run, shard, hasher.finalize().into(), rate_limit).await
+    }
+
+    /// All of a shard's parts have been read, and have had this checksum.
+    pub(crate) async fn end_read(
+        run: RunId,
+        shard: &Shard,
+        checksum: [u8; 32],
+        rate_limit: &RateLimit,
+    ) -> Result<(), StoreError> {
+        if checksum != shard.checksum {
             return Err(wrong_checksum(run, shard));
         }
         rate_limit.wait_for_bytes(shard.size_bytes).await;

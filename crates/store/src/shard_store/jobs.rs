@@ -2,7 +2,6 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use futures_util::TryFutureExt;
 use spareline_protocol::{Job, JobId, Origin, Outcome, Shard, Source, Step};
 use tokio::{runtime::Handle, time::Instant};
@@ -179,26 +178,37 @@ impl ShardStore {
     }
 
     async fn download(&self, shard: Shard, bytes_per_s: u64, host: &Handle) -> Result<(), Outcome> {
-        let (run, rate_limit) = (self.0.config.run, RateLimit::at(bytes_per_s));
         // A failure says something about the shard only if the store was there before and after.
-        let downloaded = self.present_store().await?.download(run, &shard, &rate_limit).await;
+        let downloaded =
+            self.fetch_from(&self.present_store().await?, shard, bytes_per_s, host).await;
         if downloaded.is_err() {
             self.reported_store().await?;
         }
-        let (shard_store, bytes) = (self.clone(), downloaded?);
-        run_on(host, async move { shard_store.keep_download(shard, bytes).await }).await;
-        Ok(())
+        Ok(downloaded?)
     }
 
-    async fn keep_download(&self, shard: Shard, bytes: Bytes) {
-        let (shard_store, blocks) = (self.clone(), [bytes.clone()]);
-        let write = move || shard_store.create_partial()?.append(&blocks);
-        if self.persist_shard(shard, blocking(write).await, Arrival::Copied).await.is_err() {
+    /// If this disk does not take the shard, it is downloaded once more, and kept in memory.
+    async fn fetch_from(
+        &self,
+        store: &Store,
+        shard: Shard,
+        bytes_per_s: u64,
+        host: &Handle,
+    ) -> Result<(), StoreError> {
+        let partial =
+            self.download_to_disk(store, &shard, &RateLimit::at(bytes_per_s), host).await?;
+        let shard_store = self.clone();
+        let persist =
+            async move { shard_store.persist_shard(shard, partial, Arrival::Copied).await };
+        if run_on(host, persist).await.is_err() {
+            let bytes =
+                store.download(self.0.config.run, &shard, &RateLimit::at(bytes_per_s)).await?;
             self.change(|state| {
                 state.in_memory.retain(|other, _| other.id.step == shard.id.step);
                 state.in_memory.insert(shard, bytes);
             });
         }
+        Ok(())
     }
 
     /// Returns the store after reporting the log IDs of its manifests. This comes before a manifest

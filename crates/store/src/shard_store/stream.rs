@@ -1,13 +1,15 @@
-//! Streams a shard from a holder to this disk, or from this disk to the store.
+//! Streams a shard from a holder or the store to this disk, or from this disk to the store.
 //!
 //! A shard can be as large as a gradient, and a host cannot spare that much memory. So it moves one
 //! part at a time, and is hashed on the way.
 
-use std::{io, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, ops::Range, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use parking_lot::Mutex;
 use spareline_protocol::{Shard, Source};
+use tokio::runtime::Handle;
 
 use super::{
     ShardStore,
@@ -15,7 +17,8 @@ use super::{
     partial::Partial,
 };
 use crate::{
-    blocking::blocking,
+    RateLimit, Store, StoreError,
+    blocking::{blocking, run_on},
     direct::Via,
     transfer::{Incoming, from_holders},
 };
@@ -50,6 +53,34 @@ impl ShardStore {
             let writing = blocking(move || unfinished.append(&frames));
             let (written, next) = tokio::join!(writing, incoming.frames());
             (partial, frames) = (written, next?);
+        }
+        Ok(partial)
+    }
+
+    /// Writes a shard's parts as they come from the store. The outer error is the store's, the inner one this
+    /// disk's, which is used only on the `host`'s runtime.
+    pub(super) async fn download_to_disk(
+        &self,
+        store: &Store,
+        shard: &Shard,
+        rate_limit: &RateLimit,
+        host: &Handle,
+    ) -> Result<io::Result<Partial>, StoreError> {
+        let (run, shard_store) = (self.0.config.run, self.clone());
+        let mut parts = pin!(store.unchecked_parts(run, shard, rate_limit).await?);
+        let mut partial = run_on(host, blocking(move || shard_store.create_partial())).await;
+        let mut next = None;
+        while let Ok(unfinished) = partial {
+            let blocks: Vec<Bytes> = next.unwrap_or_default();
+            let writing = run_on(host, blocking(move || unfinished.append(&blocks)));
+            let (written, fetched) = tokio::join!(writing, parts.try_next());
+            (partial, next) = (written, fetched?);
+            if next.is_none() {
+                break;
+            }
+        }
+        if let Ok(whole) = &partial {
+            Store::end_read(run, shard, whole.checksum(), rate_limit).await?;
         }
         Ok(partial)
     }
