@@ -110,7 +110,8 @@ def test_a_verdict_holds_for_a_restarted_group(lab, ranks):
     bench.write("script")
     nodes.start(*nodes.hosts)
     nodes.reach(3, 120)
-    before = {it: bench.passes(it) for it in nodes.hosts[ranks:]}
+    second = [it["name"] for it in nodes.status()["hosts"] if it["slot"]["group"] == 1]
+    before = {it: bench.passes(it) for it in second}
     nodes.kill(*before)
     nodes.start(*before)
 
