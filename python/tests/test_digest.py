@@ -6,6 +6,7 @@ import sys
 from contextlib import nullcontext
 from importlib.util import find_spec
 
+import numpy as np
 import pytest
 import torch
 
@@ -33,12 +34,12 @@ def assert_agrees_with_the_native_code(way, device: str) -> None:
 
 
 def assert_hashes_like_torch(device: str) -> None:
-    sizes = [[1, 0, 5000, 2 * device_digest._TILE_WORDS + 3], [], [7]]
-    lists = [[torch.randint(-9, 9, (it,), device=device).float() for it in each] for each in sizes]
+    sizes, keys = [1, 0, 5000, 2 * device_digest._TILE_WORDS + 3, 7], np.array([1, 3, 5, 7, 1])
+    floats = [torch.randint(-9, 9, (it,), device=device).float() for it in sizes]
     ways = device_digest.hash_with_kernel, device_digest.hash_with_torch
-    found, expected = ([it.tolist() for it in way(lists, torch.device(device))] for way in ways)
-    assert found == expected and found[1] != sum(it.sum() for each in lists for it in each)
-    tensors = [it.to(dtype) for it in lists[0] for dtype in (torch.float32, torch.bfloat16)]
+    found, expected = ([it.tolist() for it in way(floats, keys, device)] for way in ways)
+    assert found == expected and found[1] != sum(it.sum() for it in floats)
+    tensors = [it.to(dtype) for it in floats[:4] for dtype in (torch.float32, torch.bfloat16)]
     assert device_digest.each_with_kernel(tensors).equal(device_digest.each_with_torch(tensors))
 
 

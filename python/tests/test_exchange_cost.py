@@ -4,10 +4,9 @@ from unittest.mock import Mock
 
 import pytest
 import torch
-from torch.utils._python_dispatch import TorchDispatchMode
-from torch.utils._pytree import tree_leaves
 
 from conftest import NEEDS_GPU
+from meter import Meter
 from spareline._native import Allotment
 from spareline.gradients import bucketing
 from spareline.gradients.fingerprint import inspect
@@ -15,54 +14,20 @@ from spareline.gradients.gradient import Offer
 from spareline.gradients.passes import Settings, add_rows, add_up
 from spareline.gradients.reduction import BackendAllReduce, OrderedExchange
 from spareline.gradients.sum_buffer import SumBuffer
-from spareline.state import device_digest
 
 pytestmark = NEEDS_GPU
-
-
-def size_of(values: object) -> int:
-    tensors = [each for each in tree_leaves(values) if isinstance(each, torch.Tensor)]
-    return sum(each.nbytes for each in tensors if each.is_cuda)
-
-
-class Meter(TorchDispatchMode):
-    """Each input is read once and each output written once. A sum in a wider type copies first."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self.moved_bytes = self.calls = 0
-
-    def __torch_dispatch__(self, operator, _, arguments=(), options=None):
-        result, name = operator(*arguments, **options or {}), operator.overloadpacket.__name__
-        if not operator.is_view and "empty" not in name and name != "set_":
-            read = arguments[1:] if "copy_" in name or name.startswith("new_") else arguments
-            self.moved_bytes += size_of(read) + size_of(arguments[0] if "copy_" in name else result)
-            self.calls += 1
-            dtype = (options or {}).get("dtype")
-            if "sum" in name and dtype not in (None, arguments[0].dtype):
-                self.moved_bytes += 2 * dtype.itemsize * arguments[0].numel()
-            if name == "_foreach_norm" and torch.float64 in (dtype, *arguments[2:]):
-                self.moved_bytes += 4 * size_of(arguments[0])
-        return result
-
-    def hash_each(self, lists, device) -> tuple[torch.Tensor, torch.Tensor]:
-        """In place of a Triton kernel, which is no operator."""
-        self.moved_bytes += size_of(lists)
-        hashes = torch.zeros(len(lists), dtype=torch.int64, device=device)
-        return hashes, hashes.new_zeros((), dtype=torch.float64)
 
 
 def cost_of(kind, groups: int, monkeypatch, *, is_sharded: bool = False) -> tuple[float, int]:
     """The gradients that one step moves through the device's memory, and its calls."""
     monkeypatch.setattr(bucketing, "_BUCKET_FLOATS_MIN", 1 << 18)
-    device, meter = torch.device("cuda", 0), Meter()
+    device, meter = torch.device("cuda", 0), Meter(monkeypatch)
     tensors = [torch.ones(shape, device=device) for shape in [(512, 1024), (512,)] * 8]
     cut = bucketing.Bucketing(tensors)
     settings = Settings(cut, SumBuffer(cut, device), measured=range(len(tensors) * is_sharded))
     lane = Mock(rank=0, size=groups, is_on_stream=True, has_only_all_to_all=False)
     reduction = kind(settings, lane, Allotment(groups, range(groups)), stripe=[])
     offers = [Offer([tensors[each] for each in bucket.members], None) for bucket in cut.buckets]
-    monkeypatch.setattr(device_digest, "hash_each", meter.hash_each)
     with meter:
         for index, offer in enumerate(offers):
             reduction.send(index, [offer], is_guess=True)
@@ -77,7 +42,7 @@ def cost_of(kind, groups: int, monkeypatch, *, is_sharded: bool = False) -> tupl
 def test_a_gpu_moves_few_gradients_in_a_lane_of_48(kind, gradients, is_sharded, monkeypatch):
     """Two of them are the copy into the buckets, which DistributedDataParallel makes too."""
     moved, _ = cost_of(kind, 48, monkeypatch, is_sharded=is_sharded)
-    for_norm = 5 if kind is OrderedExchange else 1.2
+    for_norm = 1 if kind is OrderedExchange else 1.2
     assert moved == pytest.approx(gradients + for_norm * is_sharded, abs=0.1)
 
 

@@ -49,7 +49,8 @@ def assert_packs_like_torch(device: torch.device, rank: int, allotment: Allotmen
             for _, _, packed in passes.pack(index, [offers[index]]):
                 passes.note_sent(packed, passes.stages(len(packed))[0].turns[0][0])
         hashes, (squares, signed) = module.inspect(cut, offers, device)
-        assert hashes.equal(passes.hashes)
+        by_bucket = hashes.split([len(each.members) for each in cut.buckets])
+        assert torch.stack([each.sum() for each in by_bucket]).equal(passes.hashes)
         assert float(squares) == pytest.approx(
             sum(float(it.square().sum()) for it in given[:3] + given[4:])
         )
@@ -159,12 +160,12 @@ if __name__ == "__main__":
         from spareline.gradients import passes
         from spareline.state import device_digest
 
-        def as_on_a_gpu(cut, offers, device):
-            lists = [fingerprint._in_their_places(each, device) for each in offers]
-            hashes, signed = device_digest.hash_with_torch(lists, device)
-            return hashes, (sum(it.square().sum() for each in lists for it in each), signed)
+        def as_on_a_gpu(_, offers, device):
+            hashes, signed = fingerprint._on_gpu(offers, device)
+            squares = sum(it.square().sum() for each in offers for it in each.present)
+            return hashes, (squares, signed)
 
-        fingerprint.inspect = as_on_a_gpu
-        passes.fingerprint = lambda cut, _, offer, device: as_on_a_gpu(cut, [offer], device)[0][0]
+        device_digest._has_kernel, fingerprint.inspect = lambda _: False, as_on_a_gpu
+        passes.fingerprint = lambda _, __, it, device: as_on_a_gpu(_, [it], device)[0].sum()
         assert_all_agree(torch.device("cpu"), error=1e-4)
         assert packing.agrees(torch.device("cpu"))

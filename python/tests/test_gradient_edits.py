@@ -408,12 +408,17 @@ def accumulating(counts: list[int], edit: Edit = lambda *_: None) -> Edit:
     return accumulate
 
 
-def test_a_steady_step_takes_two_calls_for_all_checksums(stub, monkeypatch):
+def test_a_steady_step_takes_two_calls_for_all_checksums_and_its_fingerprint(stub, monkeypatch):
     def note(run, model, inputs):
         seen.append(len(calls))
 
-    calls, seen, checksums = [], [], marks._checksums
-    monkeypatch.setattr(marks, "_checksums", lambda it: calls.append(len(it)) or checksums(it))
+    def counted(*args):
+        if len((found := fingerprints(*args))[0]) > 1:  # The loss and the flags have one hash.
+            calls.append(len(found[0]))
+        return found
+
+    calls, seen, fingerprints = [], [], spareline._native.fingerprints
+    monkeypatch.setattr(spareline._native, "fingerprints", counted)
     monkeypatch.setattr(heuristics, "_skipped", {heuristics.Check.HIDDEN_STATE})
     model = torch.nn.Sequential(*(torch.nn.Linear(2, 2) for _ in range(12)))
     assert train(accumulating([5] * 4, note), model) == USUAL_PASSES

@@ -62,29 +62,30 @@ pub fn pack(slice: &mut [u8], start: usize, sources: &[Source], block_bytes: usi
     Packed { hash, ..packed }
 }
 
-/// A hash of each bucket, and the summary of all of them.
+/// What each source adds to its bucket's hash, and the summary of all of them if it `measures`.
 ///
 /// The state's digest would not do here. It is linear, so an edit such as negating a small
 /// gradient can cancel out in it.
-pub fn fingerprints(buckets: &[Vec<Source>], slice_bytes: usize) -> (Vec<u64>, Summary) {
-    let all = buckets.iter().enumerate().flat_map(|(bucket, sources)| {
-        let end = sources.last().map_or(0, |(offset, floats)| offset + floats.len());
-        let slices = (0..end).step_by(slice_bytes).map(move |start| start..start + slice_bytes);
-        slices.flat_map(|slice| pieces(sources, slice)).map(move |piece| (bucket, piece))
+pub fn fingerprints(sources: &[Source], slice_bytes: usize, measures: bool) -> (Vec<u64>, Summary) {
+    let all = sources.chunks(1).enumerate().flat_map(|(nth, source)| {
+        let (offset, floats) = source[0];
+        let starts = (offset - offset % slice_bytes..offset + floats.len()).step_by(slice_bytes);
+        let of_slice = move |start| pieces(source, start..start + slice_bytes);
+        starts.flat_map(of_slice).map(move |piece| (nth, piece))
     });
-    let size_bytes = buckets.iter().flatten().map(|(_, floats)| floats.len()).sum();
-    let mut results = spread(size_bytes, all, |(bucket, (offset, piece))| {
+    let size_bytes = sources.iter().map(|(_, floats)| floats.len()).sum();
+    let mut results = spread(size_bytes, all, |(nth, (offset, piece))| {
         let summary = vectorized(
             #[inline(always)]
-            || summarize(piece, offset as u32),
+            || if measures { summarize(piece, offset as u32) } else { Summary::default() },
         );
-        (bucket, offset, hash_of(offset, piece), summary)
+        (nth, offset, hash_of(offset, piece), summary)
     });
     // The summary must not depend on which thread was first.
-    results.sort_unstable_by_key(|&(bucket, offset, ..)| (bucket, offset));
-    let mut hashes = vec![0u64; buckets.len()];
-    for &(bucket, _, hash, _) in &results {
-        hashes[bucket] = hashes[bucket].wrapping_add(hash);
+    results.sort_unstable_by_key(|&(nth, offset, ..)| (nth, offset));
+    let mut hashes = vec![0u64; sources.len()];
+    for &(nth, _, hash, _) in &results {
+        hashes[nth] = hashes[nth].wrapping_add(hash);
     }
     (hashes, results.iter().map(|&(.., summary)| summary).sum())
 }
@@ -342,7 +343,11 @@ mod tests {
                 hash = hash.wrapping_add(packed.hash);
             }
             prop_assert!(bucket == expected);
-            prop_assert_eq!(fingerprints(&[sources], slice_bytes).0, [hash]);
+            let hashes = fingerprints(&sources, slice_bytes, true).0;
+            prop_assert_eq!(hashes.iter().fold(0u64, |sum, &it| sum.wrapping_add(it)), hash);
+            // A mark is taken in any order, and without a summary.
+            sources.reverse();
+            prop_assert!(fingerprints(&sources, slice_bytes, false).0.iter().rev().eq(&hashes));
         }
 
         #[test]
@@ -385,9 +390,9 @@ mod tests {
         let (before, negated) = (bytes([1.0, -2.0, -3.0, 4.0]), bytes([-1.0, 2.0, 3.0, -4.0]));
         let digest = |floats: &[u8]| crate::digest::digest_piece(7, 4, 0, floats);
         assert_eq!(digest(&before), digest(&negated));
-        let buckets = [&before, &negated, &before].map(|it| vec![(0, &it[..])]);
-        let (hashes, summary) = fingerprints(&buckets, 256);
+        let sources = [&before, &negated, &before].map(|it| (0, &it[..]));
+        let (hashes, summary) = fingerprints(&sources, 256, true);
         assert!(summary.is_finite() && hashes[0] != hashes[1] && hashes[0] == hashes[2]);
-        assert!(!fingerprints(&[vec![(0, &before), (64, &bytes([f32::NAN]))]], 256).1.is_finite());
+        assert!(!fingerprints(&[(0, &before), (64, &bytes([f32::NAN]))], 256, true).1.is_finite());
     }
 }

@@ -67,6 +67,8 @@ class Observer:
         #: The latest task with a batch, and whether its first pass is the one in progress.
         self._task: Task.Compute | None = None
         self._may_repeat = self._may_count_down = False
+        if gradients.inspection.can_mark:
+            probes.edits.marks.inspection = gradients.inspection
         gradients.on_backward = self._after_accumulation
         gradients.graphed.after_capture = probes.edits.after_capture
         gradients.graphed.before_replay = probes.edits.before_replay

@@ -16,7 +16,7 @@ _ADAM_ROW = tl.constexpr(512)
 
 @triton.jit
 def scan(tiles, sources, hashes, moments, checksums, target):
-    """Adds a tile's hash to its bucket's. `sources` has each tensor's address, or 0 for zeros.
+    """Adds a tile's hash to its place. `sources` has each tensor's address, or 0 for zeros.
 
     Without a `target` it stores the tile's sum of squares and its signed sum. Otherwise it copies
     the tile there, and adds to its block's checksum and to its slice's two totals.

@@ -19,6 +19,7 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `views`, through which each parameter's gradient goes into that buffer and comes out of it.
 
 `marks` takes the checksums by which a check sees that `grad` has changed after the backward pass.
+`inspection` lets the last of those serve as the gradient's fingerprint too.
 `headroom` keeps room on a GPU for the communicators of later generations.
 
 Two rules hold throughout.

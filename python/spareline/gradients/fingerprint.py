@@ -1,13 +1,14 @@
 """Hashes of buckets, which show whether a gradient has changed since it was sent.
 
 The leader also compares a replay of the last committed step by them, so they must not depend on the
-process. A GPU and a CPU need not give the same hash.
+process. A GPU and a CPU need not give the same hash. Nothing here waits for a GPU.
 """
 
 from collections.abc import Iterable, Sequence
 from itertools import chain, compress
 from operator import attrgetter
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -19,16 +20,16 @@ from spareline.state import device_digest
 
 
 def fingerprint(bucketing: Bucketing, index: int, offer: Offer, device: torch.device) -> Tensor:
-    """One int64 on the device. It does not wait for a GPU."""
+    """One int64 on the device, which is the sum of its gradients' hashes."""
     if device.type == "cpu":
-        return _on_cpu(bucketing, [[sources_of(bucketing, index, offer)]])[0][0]
-    return device_digest.hash_each([_in_their_places(offer, device)], device)[0][0]
+        return _on_cpu(bucketing, [[sources_of(bucketing, index, offer)]])[0].sum()
+    return _on_gpu([offer], device)[0].sum()
 
 
 def inspect(
     bucketing: Bucketing, offers: Sequence[Offer], device: torch.device
 ) -> tuple[Tensor, Tensor]:
-    """The `fingerprint` of each bucket, and the squared norm and the signed sum of all elements.
+    """Each gradient's hash, bucket by bucket, and the squared norm and signed sum of all elements.
 
     Each element has a fixed pseudo-random sign, so two sums are about as far apart as the tensors.
     """
@@ -36,16 +37,24 @@ def inspect(
     numbered = list(enumerate(offers))
     calls = [numbered] if all(each.is_plain for each in offers) else [[it] for it in numbered]
     if device.type == "cpu":
-        return _on_cpu(bucketing, ([sources_of(bucketing, *it) for it in call] for call in calls))
+        sources = ([sources_of(bucketing, *it) for it in call] for call in calls)
+        of_present, moments = _on_cpu(bucketing, sources)
+        is_reached = np.array(list(chain.from_iterable(each.reached for each in offers)), bool)
+        (of_all := np.zeros(len(is_reached), np.int64))[is_reached] = of_present.numpy()
+        return torch.from_numpy(of_all), moments
     tensors = list(filter(Tensor.numel, chain.from_iterable(each.present for each in offers)))
     tensors = tensors or [torch.zeros(1, device=device)]
-    # For float64, CUDA would first convert every gradient, and move five times the bytes.
     is_wide = torch.float64 in set(map(attrgetter("dtype"), tensors))
     dtype = torch.float64 if is_wide else torch.float32
     norms = torch.stack(torch_compat.foreach_norm(tensors, 2, dtype=dtype)).double()
-    lists = ([_in_their_places(offer, device) for _, offer in call] for call in calls)
-    hashes, sums = zip(*(device_digest.hash_each(each, device) for each in lists), strict=True)
+    hashes, sums = zip(*(_on_gpu([it for _, it in call], device) for call in calls), strict=True)
     return torch.cat(hashes), torch.stack([norms.square().sum(), torch.stack(sums).sum()])
+
+
+def _on_gpu(offers: Sequence[Offer], device: torch.device) -> tuple[Tensor, Tensor]:
+    tensors = list(chain.from_iterable(_in_their_places(each, device) for each in offers))
+    positions = list(chain.from_iterable(range(len(each.tensors)) for each in offers))
+    return device_digest.hash_each(tensors, positions, device)
 
 
 def _in_their_places(offer: Offer, device: torch.device) -> list[Tensor]:
@@ -63,7 +72,7 @@ def sources_of(bucketing: Bucketing, index: int, offer: Offer) -> _native.Source
 
 
 def _on_cpu(bucketing: Bucketing, calls: Iterable[list[_native.Sources]]) -> tuple[Tensor, Tensor]:
-    results = [_native.fingerprints(call, 4 * bucketing.slice_floats) for call in calls]
+    results = [_native.fingerprints(call, 4 * bucketing.slice_floats, True) for call in calls]
     hashes = [each for hashes, *_ in results for each in hashes]
     moments = [sum(it[1] for it in results), sum(it[2] for it in results)]
     return (

@@ -1,15 +1,18 @@
 """The gradient of one batch, as its pass leaves it."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import count
 from operator import attrgetter
+from typing import Any
 
 import torch
 from torch import Tensor
 
 from spareline.gradients.stream import Event
+from spareline.layout import local_pieces
+from spareline.pytorch import torch_compat
 
 
 @dataclass(frozen=True, eq=False)
@@ -72,3 +75,14 @@ class Gradient:
     def tensors(self) -> Iterator[Tensor]:
         offers = (*self.early.values(), *self.final)
         return (each for offer in offers for each in offer.tensors if each is not None)
+
+
+def plain_gradients(parameters: Sequence[Tensor]) -> list[Any] | None:
+    """This host's part of each gradient, if all are dense. It takes no Python call for each."""
+    gradients = torch_compat.gradients_of(parameters)
+    if torch_compat.have_own_placements(parameters):
+        gradients = local_pieces(gradients)
+    if set(map(type, gradients)) != {Tensor}:
+        return None
+    kinds = set(map(attrgetter("layout", "requires_grad"), gradients))
+    return gradients if kinds == {(torch.strided, False)} else None

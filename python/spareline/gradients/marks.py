@@ -11,7 +11,7 @@ repeated. After that nothing is skipped any more, so a process repeats at most o
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from itertools import chain, compress, count
+from itertools import chain, compress, count, islice
 from operator import add, attrgetter, lt, sub
 
 import torch
@@ -19,6 +19,7 @@ from torch import Tensor
 
 from spareline import _native
 from spareline.encoding.tensors import storage_of, to_device
+from spareline.gradients.inspection import Inspection
 from spareline.gradients.schedule import Countdown
 from spareline.layout import local, local_piece, local_pieces
 from spareline.pytorch import torch_compat
@@ -42,6 +43,8 @@ class Marks:
         #: pass before was the same.
         self._history: dict[int | None, tuple[list[int], bool]] = {}
         self._has_been_short = False
+        #: If this is set before the first pass, it takes the checksums.
+        self.inspection: Inspection | None = None
         device = parameters[0].device if parameters else "cpu"
         #: It is one tensor, since an object for each gradient would bring on garbage collections.
         self._checksums = torch.zeros(len(parameters), dtype=torch.int64, device=device)
@@ -123,11 +126,24 @@ class Marks:
         if not self._waiting.keys().isdisjoint(indices):
             self._flush()
 
-    def differ(self, gradients: Mapping[int, Tensor]) -> Tensor:
-        """For each, whether it has another checksum than its mark. Call `catch_up` first."""
+    def differ(self, gradients: Mapping[int, Tensor], *, is_last: bool = False) -> Tensor:
+        """For each, whether it has another checksum than its mark. Call `catch_up` first.
+
+        The comparison `is_last` if the body has called `run.step`.
+        """
         with _plainly():
             places = to_device(list(gradients), self._checksums.device, torch.int64)
-            return checksums_of(gradients.values()) != self._checksums.index_select(0, places)
+            has_all = is_last and len(gradients) == len(self._parameters)
+            if has_all and self.inspection and (found := self.inspection.hash_all()) is not None:
+                return (found != self._checksums).index_select(0, places)
+            return self._checksums_of(gradients) != self._checksums.index_select(0, places)
+
+    def _checksums_of(self, gradients: Mapping[int, Tensor]) -> Tensor:
+        if self.inspection is None:
+            return checksums_of(gradients.values())
+        indices, hash_some = iter(gradients), self.inspection.hash_some
+        rows = _in_rows(gradients.values())
+        return torch.cat([hash_some(list(islice(indices, len(it))), it) for it in rows])
 
     def _stop_countdown(self) -> None:
         if self._countdown is not None:
@@ -144,7 +160,7 @@ class Marks:
                     current.wait_stream(stream)
             with _plainly():
                 places = to_device(list(waiting), self._checksums.device, torch.int64)
-                self._checksums.index_copy_(0, places, checksums_of(waiting.values()))
+                self._checksums.index_copy_(0, places, self._checksums_of(waiting))
 
     def end(self) -> None:
         """Learns from a pass that has trained."""

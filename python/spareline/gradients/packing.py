@@ -1,7 +1,7 @@
 """A fused kernel: one pass for a bucket that leaves, and one for a gradient that is handed in."""
 
 from collections.abc import Iterator, Sequence
-from itertools import accumulate, chain
+from itertools import accumulate, chain, compress
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -49,7 +49,9 @@ class FusedPacking(Passes):
         self, index: int, offers: Sequence[Offer]
     ) -> Iterator[tuple[Slice, list[Tensor], Tensor]]:
         slices = self._bucketing.slices[index]
-        if not (offers and slices and _can_scan(offers[0], self.flat.device)):
+        if not (
+            offers and slices and _can_scan(self._bucketing, index, offers[0], self.flat.device)
+        ):
             self._packed.clear()
             yield from super().pack(index, offers)
             return
@@ -77,10 +79,10 @@ def inspect(
     bucketing: Bucketing, offers: Sequence[Offer], device: torch.device
 ) -> tuple[Tensor, Tensor]:
     """As `fingerprint.inspect`."""
-    if not all(_can_scan(each, device) for each in offers):
+    if not all(_can_scan(bucketing, *each, device) for each in enumerate(offers)):
         return fingerprint.inspect(bucketing, offers, device)
     tiles = _table(bucketing, None, [], device)
-    hashes = torch.zeros(len(offers), dtype=torch.int64, device=device)
+    hashes = torch.zeros(len(bucketing.parameters), dtype=torch.int64, device=device)
     moments = torch.empty(len(tiles), 2, dtype=torch.float64, device=device)
     _scan(tiles, offers, hashes, moments)
     return hashes, moments.sum(0)
@@ -105,9 +107,15 @@ def agrees(device: torch.device) -> bool:
     return all(map(torch.equal, ours, theirs)) and abs(our_squares / their_squares - 1) < 1e-5
 
 
-def _can_scan(offer: Offer, device: torch.device) -> bool:
-    """A gradient that was set aside is in host memory."""
-    return offer.is_plain and all(each.device == device for each in offer.present[:1])
+def _can_scan(bucketing: Bucketing, index: int, offer: Offer, device: torch.device) -> bool:
+    """A gradient that was set aside is in host memory. One may have been resized, or freed."""
+    members, present = compress(bucketing.buckets[index].members, offer.reached), offer.present
+    return (
+        offer.is_plain
+        and all(each.device == device for each in present[:1])
+        and [each.shape for each in present] == [bucketing.shapes[each] for each in members]
+        and all(map(Tensor.data_ptr, filter(Tensor.numel, present)))
+    )
 
 
 def _scan(
@@ -140,7 +148,7 @@ def _table(
             parts = [_rows(bucketing, each, []) for each in range(len(bucketing.buckets))]
             firsts = accumulate((len(each.members) for each in bucketing.buckets), initial=0)
             for part, first in zip(parts, firsts, strict=False):
-                part[:, 0] += first
+                part[:, 5] = part[:, 0] = part[:, 0] + first
         else:
             parts = [_rows(bucketing, index, blocks)]
         rows = torch.from_numpy(np.concatenate(parts))

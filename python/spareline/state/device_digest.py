@@ -4,7 +4,6 @@ import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from functools import cache, partial
-from itertools import accumulate, chain
 
 import numpy as np
 import torch
@@ -17,7 +16,8 @@ from spareline.pytorch import torch_compat
 Run = tuple[int, Tensor]
 #: Queues the digest on the current stream. The result is one int64, which wraps.
 Launch = Callable[[], Tensor]
-_Lists = Sequence[Sequence[Tensor]]
+_Keys = NDArray[np.int64]
+_Hashes = tuple[Tensor, Tensor]
 
 # What one block of the kernel's threads reads. A gigabyte makes enough tiles to fill any GPU.
 _TILE_WORDS = 1 << 15
@@ -34,13 +34,15 @@ def prepare(runs: Sequence[Run]) -> Launch:
     return (with_kernel if _has_kernel(runs[0][1].device) else with_torch)(runs)
 
 
-def hash_each(lists: _Lists, device: torch.device) -> tuple[Tensor, Tensor]:
-    """Queues one int64 for each list of contiguous float32 tensors, and the signed sum of them all.
+def hash_each(tensors: Sequence[Tensor], positions: Sequence[int], device: torch.device) -> _Hashes:
+    """Queues one int64 for each contiguous float32 tensor, and the signed sum of them all.
 
     The digest is *scrambled*: each weight is hashed first, so regular edits cannot cancel out. One
     bit of that hash is the sign with which the element goes into the sum, which is a float64.
+    A tensor's position in its bucket decides its weights.
     """
-    return (hash_with_kernel if _has_kernel(device) else hash_with_torch)(lists, device)
+    way = hash_with_kernel if _has_kernel(device) else hash_with_torch
+    return way(tensors, np.array(positions, np.int64) << 40 | 1, device)
 
 
 def digest_each(tensors: Sequence[Tensor]) -> Tensor:
@@ -50,7 +52,7 @@ def digest_each(tensors: Sequence[Tensor]) -> Tensor:
 
 def each_with_kernel(tensors: Sequence[Tensor]) -> Tensor:
     device, count = tensors[0].device, len(tensors)
-    tiles, _ = _tiles(np.full(count, _MULTIPLIER), tensors, device, np.arange(count))
+    tiles = _tiles(np.full(count, _MULTIPLIER), tensors, device, np.arange(count))
     totals = torch.zeros(count, dtype=torch.int64, device=device)
     with torch.cuda.device(device):
         _add_tiles(tiles, totals)
@@ -62,26 +64,20 @@ def each_with_torch(tensors: Sequence[Tensor]) -> Tensor:
     return torch.stack([with_torch([(_MULTIPLIER, each)])() for each in words])
 
 
-def hash_with_kernel(lists: _Lists, device: torch.device) -> tuple[Tensor, Tensor]:
-    keys = np.concatenate([_keys(each) for each in lists])
-    tiles, counts = _tiles(keys, list(chain.from_iterable(lists)), device)
-    # Triton would compile the kernel a second time for a result that is not aligned to 16 bytes.
-    totals = torch.zeros((len(lists), 2), dtype=torch.int64, device=device)[:, 0]
+def hash_with_kernel(tensors: Sequence[Tensor], keys: _Keys, device: torch.device) -> _Hashes:
+    tiles = _tiles(keys, tensors, device, np.arange(len(tensors)))
+    totals = torch.zeros(len(tensors), dtype=torch.int64, device=device)
     sums = torch.empty((len(tiles), 4), dtype=torch.float32, device=device)[:, 0]
-    firsts = list(accumulate(map(len, lists), initial=0))
-    lengths = np.diff(np.append(0, counts.cumsum())[firsts]).tolist()
     with torch.cuda.device(device):
-        for each in zip(tiles.split(lengths), totals, sums.split(lengths), strict=True):
-            _add_tiles(*each)
+        _add_tiles(tiles, totals, sums)
     return totals, sums.sum(dtype=torch.float64)
 
 
-def hash_with_torch(lists: _Lists, device: torch.device) -> tuple[Tensor, Tensor]:
-    totals = torch.zeros(len(lists), dtype=torch.int64, device=device)
+def hash_with_torch(tensors: Sequence[Tensor], keys: _Keys, device: torch.device) -> _Hashes:
+    totals = torch.zeros(len(tensors), dtype=torch.int64, device=device)
     signed = torch.zeros((), dtype=torch.float64, device=device)
-    for total, tensors in zip(totals, lists, strict=True):
-        words = (each.view(-1).view(torch.int32) for each in tensors)
-        for batch in _batches(list(zip(_keys(tensors).tolist(), words, strict=True))):
+    for total, key, tensor in zip(totals, keys.tolist(), tensors, strict=True):
+        for batch in _batches([(key, tensor.detach().view(-1).view(torch.int32))]):
             joined, weights = _joined(batch, device)
             weights *= _MULTIPLIER
             weights = (weights ^ (weights >> 29)) * _MULTIPLIER
@@ -94,7 +90,7 @@ def hash_with_torch(lists: _Lists, device: torch.device) -> tuple[Tensor, Tensor
 def with_kernel(runs: Sequence[Run]) -> Launch:
     """One launch that reads each word once, however many tensors there are."""
     device, keys = runs[0][1].device, np.array([_signed(key) for key, _ in runs], np.int64)
-    tiles, _ = _tiles(keys, [words for _, words in runs], device)
+    tiles = _tiles(keys, [words for _, words in runs], device)
 
     def launch(_keep_alive: Sequence[Run] = runs) -> Tensor:
         total = torch.zeros((), dtype=torch.int64, device=device)
@@ -118,7 +114,8 @@ def _has_kernel(device: torch.device) -> bool:
         each: Callable[..., Tensor],
     ) -> list[int]:
         words = torch.arange(-9, 5, device=device).to(torch.int32)
-        found = digest([(3, words)])(), *hash([[words.float()]], device), *each(words.split(9))
+        hashes, signed = hash(words.float().split(9), np.array([1, 5]), device)
+        found = digest([(3, words)])(), *hashes, signed, *each(words.split(9))
         return list(map(int, found))
 
     # Triton comes with PyTorch on Linux, but needs a C compiler and a GPU that it knows.
@@ -130,10 +127,6 @@ def _has_kernel(device: torch.device) -> bool:
     expected = probe(with_torch, hash_with_torch, each_with_torch)
     assert found == expected, "the kernel gives a wrong digest"
     return True
-
-
-def _keys(tensors: Sequence[Tensor]) -> NDArray[np.int64]:
-    return np.arange(len(tensors)) << 40 | 1
 
 
 def _add_tiles(tiles: Tensor, total: Tensor, sums: Tensor | None = None) -> None:
@@ -149,11 +142,10 @@ def _tiles(
     words: Sequence[Tensor],
     device: torch.device,
     places: NDArray[np.int64] | None = None,
-) -> tuple[Tensor, NDArray[np.int64]]:
+) -> Tensor:
     """A row for each tile: its address, its number of words, their width and the first weight.
 
     Above its three bits, the width has the tensor's place in the result, by default the first.
-    Also gives the number of tiles of each tensor.
     """
     columns = [list(map(it, words)) for it in (Tensor.data_ptr, Tensor.numel, Tensor.element_size)]
     table = np.array([*columns, keys], np.int64).T
@@ -166,7 +158,7 @@ def _tiles(
     if places is not None:
         tiles[:, 2] += places.repeat(counts) << 3
     on_host = torch.from_numpy(np.ascontiguousarray(tiles)).pin_memory()
-    return on_host.to(device, non_blocking=True), counts
+    return on_host.to(device, non_blocking=True)
 
 
 def _batches(runs: Sequence[Run]) -> Iterator[list[Run]]:

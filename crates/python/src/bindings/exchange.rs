@@ -26,9 +26,8 @@ impl Sources {
         owner: Py<PyAny>,
     ) -> PyResult<Self> {
         let all = offsets.into_iter().zip(addresses).zip(sizes_bytes);
-        let places: Vec<_> =
-            all.map(|((offset, at), size)| (offset, at, size)).filter(|it| it.2 > 0).collect();
-        if places.iter().any(|&(_, address, _)| address == 0) {
+        let places: Vec<_> = all.map(|((offset, at), size)| (offset, at, size)).collect();
+        if places.iter().any(|&(_, address, size)| address == 0 && size > 0) {
             return Err(PyValueError::new_err("a gradient's memory has been freed"));
         }
         Ok(Self { places, _owner: owner })
@@ -50,22 +49,26 @@ impl Sources {
 
 impl Sources {
     fn read(&self) -> Vec<Source<'_>> {
-        // SAFETY: `_owner` keeps the memory alive. If the loop writes to it meanwhile, only the values
-        // that are copied are wrong, and their hash shows that.
-        let bytes = |address, size| unsafe { slice::from_raw_parts(address as *const u8, size) };
+        let bytes = |address, size| match size {
+            0 => &[][..],
+            // SAFETY: `_owner` keeps the memory alive. If the loop writes to it meanwhile, only the
+            // values that are copied are wrong, and their hash shows that.
+            _ => unsafe { slice::from_raw_parts(address as *const u8, size) },
+        };
         self.places.iter().map(|&(offset, address, size)| (offset, bytes(address, size))).collect()
     }
 }
 
-/// A hash of each bucket, then the squared norm and the sum of all elements.
+/// A hash of each gradient in these buckets, then the squared norm and the sum of all elements.
 #[pyfunction]
 pub fn fingerprints(
     py: Python<'_>,
     buckets: Vec<Py<Sources>>,
     slice_bytes: usize,
+    measures: bool,
 ) -> (Vec<i64>, f64, f64) {
-    let buckets: Vec<_> = buckets.iter().map(|it| it.get().read()).collect();
-    let (hashes, summary) = py.detach(|| exchange::fingerprints(&buckets, slice_bytes));
+    let sources: Vec<_> = buckets.iter().flat_map(|it| it.get().read()).collect();
+    let (hashes, summary) = py.detach(|| exchange::fingerprints(&sources, slice_bytes, measures));
     (hashes.into_iter().map(u64::cast_signed).collect(), summary.norm_squared, summary.sum)
 }
 
