@@ -1,4 +1,4 @@
-"""The loop that runs every pass, and answers the host's tasks in between.
+"""The loop that runs every pass. In between, `tasks` answers the host.
 
 One step, from the top of `Loop.passes`:
 
@@ -7,7 +7,7 @@ One step, from the top of `Loop.passes`:
                    ... the script's forward and backward pass ...
     step           is `run.step`
       _hand_in       gives the host the gradient and the state's digest
-      _serve         answers `Exchange`, waits for the commit, and answers `Apply`
+      Tasks.serve    answers `Exchange`, waits for the commit, and answers `Apply`
                    ... the script logs, evaluates or saves ...
     _end_pass      tells the host that this work is done
 
@@ -46,6 +46,7 @@ from spareline.training.position import Pass, Position
 from spareline.training.shared_evaluation import EvaluateShare, SharedEvaluation
 from spareline.training.spans import span
 from spareline.training.takeover import Takeover
+from spareline.training.tasks import Tasks
 from spareline.training.trainer import Trainer
 from spareline.training.update import Commit
 from spareline.training.warmup import WarmUp
@@ -115,17 +116,15 @@ class Loop:
         self._takeover = Takeover(
             trainer, position, link, self.follow_up, self.evaluations, self.deputy
         )
+        after_steps = self.follow_up, self.deputy, self.evaluations, self.crashes
+        self._tasks = Tasks(
+            trainer, position, link, self.checks, self._feed, self._warmup, *after_steps
+        )
         self._stage = Stage.NEW
         #: The task that has led to this stage.
         self._task: Task | None = None
         #: What lasts until that task is answered or the stage ends, such as the others' wait.
         self._held = ExitStack()
-        #: A task that has been taken from the host, and is to be dealt with next.
-        self._waiting: Task | None = None
-        #: The step in which this host's latest pass has raised, and so has not reached `step`.
-        self._raised_in: int | None = None
-        #: The step of the latest exchange, if that had a batch of this host's. A trial has none.
-        self._trained_in: int | None = None
         #: It stays set if `step` raises, since a task may then be half done.
         self._is_in_step = False
 
@@ -185,7 +184,7 @@ class Loop:
         match self._stage:
             case Stage.IDLE | Stage.COMPUTE:
                 self._stage = Stage.IDLE
-                return self._begin_task(self._serve())
+                return self._begin_task(self._tasks.serve())
             case Stage.DELIVER_COMMIT | Stage.REHEARSE:
                 self._end_stage()
             case Stage.RECOMPUTE:
@@ -205,7 +204,7 @@ class Loop:
         return None
 
     def _begin_task(self, task: Task) -> Pass | None:
-        self._task, self._waiting = task, None
+        self._task, self._tasks.waiting = task, None
         match task:
             case Task.Compute() if self.follow_up.defers(task):
                 self.link.host.answer(Done.Deferred())
@@ -296,10 +295,10 @@ class Loop:
                     stats = self.checks.with_own_rows(metrics.stats, seen_id, position.batch_group)
                     metrics = replace(metrics, stats=stats)
                     self._extra.note_sound(position.log_step, batch_id)
-                    has_committed = self._hand_in(metrics) and self._await_commit()
+                    has_committed = self._hand_in(metrics) and self._tasks.await_commit()
                 case Stage.DELIVER_COMMIT:
                     trainer.drop_gradient()
-                    has_committed = self._await_commit()
+                    has_committed = self._tasks.await_commit()
                 case Stage.WARM_UP:
                     self._warmup.end_pass(metrics)
                 case Stage.TAKE_OVER:
@@ -364,19 +363,6 @@ class Loop:
         self._answer(feed.failure or done)
         return True
 
-    def _await_commit(self) -> bool:
-        """Returns whether a step with this group's batch has been applied."""
-        task = self._serve(until_applied=True)
-        if isinstance(task, Task.Compute):
-            self.trainer.gradients.set_aside(task.step)
-        elif isinstance(task, Task.Repeat):
-            self.trainer.gradients.set_aside(task.step + 1)
-        return isinstance(task, Task.Apply) and self._is_for_body(task)
-
-    def _is_for_body(self, task: Task.Apply) -> bool:
-        has_part = task.step == self._trained_in or task.is_first_participant
-        return task.is_participant and has_part
-
     def _answer(self, done: Done) -> None:
         """For the task that has led to this stage."""
         self._held.close()
@@ -386,109 +372,14 @@ class Loop:
             self.trainer.sharding.end_task()
         else:
             has_raised = isinstance(done, Done.Raised | Done.SourceDown)
-            self._raised_in = self.position.log_step if has_raised else None
+            self._tasks.raised_in = self.position.log_step if has_raised else None
         self.link.host.answer(done)
-
-    # The tasks that need no pass.
-
-    def _serve(self, *, until_applied: bool = False) -> Task:
-        """Answers tasks until one needs the loop. That one is kept waiting."""
-        link, group = self.link, self.trainer.setup.group
-        host, check = link.host, None if group is None else group.setup.check
-        with link.snapshots.script_waiting(partial(link.reporting, "user_code")):
-            while True:
-                if check is not None:
-                    check()
-                with span("wait"):
-                    task = self._waiting or host.next_task(check)
-                if isinstance(task, Task.End):
-                    self.follow_up.report()
-                    self._leave_unless_finished(task)
-                if self._needs_loop(task):
-                    self._waiting = task
-                    return task
-                self._waiting = None
-                self._carry_out(task)
-                if until_applied and isinstance(task, Task.Apply) and task.whole:
-                    return task
-
-    def _carry_out(self, task: Task) -> None:
-        with span(type(task).__name__.lower()):
-            done = self._apply(task) if isinstance(task, Task.Apply) else self._do(task)
-        self.link.host.answer(done)
-        if isinstance(task, Task.Exchange) and isinstance(done, Done.Exchanged):
-            self.trainer.prepare_update(task, done)
-
-    def _needs_loop(self, task: Task) -> bool:
-        if isinstance(task, Task.Apply):
-            return self._is_for_body(task) and task.step == self._raised_in
-        if isinstance(task, Task.Rendezvous):
-            return self._meeting is not None and bool(task.members.peers)
-        if isinstance(task, Task.Prepare):
-            return self._warmup.has_passes_for(task)
-        return isinstance(task, Task.Compute | Task.Repeat | Task.End)
-
-    def _apply(self, task: Task.Apply) -> Done:
-        position, sharding = self.position, self.trainer.sharding
-        computing, outer, in_body = position.step, position.script_step, position.may_hold_garbage
-        try:
-            self.link.snapshots.check()
-            # The script's hooks see this step, also on a host that did not compute it.
-            position.step, position.unused_steps = task.step - task.unused_steps, task.unused_steps
-            position.script_step = task.step if task.whole else None
-            position.may_hold_garbage = sharding is not None and sharding.collective_update
-            if task.is_first_participant and task.is_participant:
-                self.follow_up.begin(task.step)
-            as_deputy = self.deputy.applying(task, is_for_body=self._is_for_body(task))
-            with self.trainer.updating(), as_deputy:
-                done = self.trainer.serve(task)
-            if self.trainer.update.hook.put_off or not isinstance(done, Done.Applied):
-                self.follow_up.abandon()
-            position.step, position.script_step = computing, position.script_step or outer
-            position.may_hold_garbage = in_body or not isinstance(done, Done.Applied)
-            if self._feed.stream is not None:
-                self._feed.stream.end_step(position.assigned_group)
-        except Exception as error:
-            # The step has committed, so the run must know if no host can ever apply it.
-            if launcher.may_be_a_bug_in_an_update(error):
-                self.checks.after_failed_update(error)
-                self.link.host.report_failed_update(task.step, launcher.summary(error))
-            raise
-        return done
-
-    def _do(self, task: Task) -> Done:
-        """The exchange, and the tasks by which a host gets or gives the state."""
-        match task:
-            case Task.Exchange():
-                self._trained_in = task.roster.round[2] if task.roster.own_groups else None
-                is_first_step = self.position.log_step == 1 and not self.trainer.commit
-                self.checks.before_exchange(task.roster, is_first_step=is_first_step)
-            case Task.Prepare():
-                self._feed.take_slot(task)
-            case Task.Rendezvous():
-                if not task.members.peers:
-                    self._check_health()
-                self.position.assigned_group = task.members.group
-                self._feed.prepare_stream()
-            case Task.Digest():
-                self._feed.prepare_stream()
-        if self._feed.stream is not None and not self._feed.pass_on_resume_point(task):
-            return Done.Failed()
-        self.checks.before_answer(done := self.trainer.serve(task), self.position.step)
-        return done
-
-    def _check_health(self) -> None:
-        if (health_check := self.trainer.setup.health_check) is not None:
-            self.crashes.is_at_work = False
-            with self.evaluations.block("health_check"):
-                health_check()
-            self.crashes.is_at_work = True
 
     # The stages that are no part of a usual step.
 
     def _join(self, connect: Connect) -> None:
         source = self._feed.source
-        connection, self._waiting = self.link.connect(connect, self._warmup.facts)
+        connection, self._tasks.waiting = self.link.connect(connect, self._warmup.facts)
         is_usual = not source.has_replaced_warmup_batch
         self.checks.after_joining(connection.store.store, has_usual_warmup_batch=is_usual)
         self.trainer.connect(connection.host)
@@ -502,14 +393,14 @@ class Loop:
             group.note_warm()
 
     def _resume_warmup(self, slot: Task.Prepare) -> None:
-        self._stage, self._waiting = Stage.WARM_UP, slot
+        self._stage, self._tasks.waiting = Stage.WARM_UP, slot
         # The task's own deadline leaves no time for passes.
         self._held.enter_context(self.link.reporting("user_code"))
         self._held.enter_context(self._warmup)
         self._warmup.resume_for(slot)
 
     def _deliver_commit(self, task: Task.Apply) -> Pass | None:
-        self._stage, self._waiting, self._raised_in = Stage.DELIVER_COMMIT, task, None
+        self._stage, self._tasks.waiting, self._tasks.raised_in = Stage.DELIVER_COMMIT, task, None
         if (batch_id := self._feed.own_batch(task.step)) is None:
             return None
         self._held.enter_context(self.link.in_user_code())
@@ -547,7 +438,7 @@ class Loop:
     def _rehearse(self, task: Task, step: int, log_step: int) -> Pass:
         """The task is begun again afterwards."""
         this = self._extra.pass_for(step, log_step, task)
-        self._stage, self._waiting, self.position.script_step = Stage.REHEARSE, task, None
+        self._stage, self._tasks.waiting, self.position.script_step = Stage.REHEARSE, task, None
         self._held.enter_context(self.link.in_user_code(0))
         return this
 
@@ -596,17 +487,7 @@ class Loop:
             group.router.check()
         with self.link.in_user_code():
             if end := ask_to_finish(self.link.host, step):
-                self._leave_unless_finished(end)
-
-    def _leave_unless_finished(self, end: Task.End) -> None:
-        self.trainer.is_main_group = end.is_main_group
-        try:
-            self.position.leave_unless_finished(end, self.trainer.last_step)
-        except RunExit:
-            signals.raise_what_was_put_off()
-            if error := self.trainer.update.hook.put_off:
-                raise error from None
-            raise
+                self._tasks.leave_unless_finished(end)
 
     def _stay_for_last_save(self) -> None:
         """The body may raise or exit because of a SIGTERM, on all hosts at once.
@@ -620,13 +501,13 @@ class Loop:
             assert self.trainer.slot is not None
             killed_at = time.monotonic() + self.trainer.slot.notice_s
             is_asked_for_pass = self.position.open_pass is not None
-            while is_asked_for_pass or isinstance(self._serve(), Task.Compute | Task.Repeat):
+            while is_asked_for_pass or isinstance(self._tasks.serve(), Task.Compute | Task.Repeat):
                 with self.link.snapshots.script_waiting(nullcontext):
                     while not self.link.host.cancelled():
                         if time.monotonic() > killed_at:
                             return
                         time.sleep(_CANCEL_POLL_S)
-                self._waiting, is_asked_for_pass = None, False
+                self._tasks.waiting, is_asked_for_pass = None, False
                 self.link.host.answer(Done.Failed())
 
     def _close(self) -> None:
