@@ -39,6 +39,7 @@ mod sections;
 mod seeds;
 mod slow_machines;
 mod staging;
+mod stalls;
 mod step_times;
 mod stops;
 mod stored_sums;

@@ -95,7 +95,7 @@ impl Admission {
                 let hint = "give every host the same model and initial state: in PyTorch, call \
                             torch.manual_seed with one seed before building the model";
                 refused.push((identity.peer.incarnation, Refusal::new(difference, hint)));
-            } else if same_name.is_some_and(|host| view.is_alive(host)) {
+            } else if same_name.is_some_and(|host| view.is_heard(host)) {
                 if now > *since + Timeouts::DUPLICATE_NAME {
                     refused.push((identity.peer.incarnation, name_taken(hello)));
                 }

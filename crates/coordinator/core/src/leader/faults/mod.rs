@@ -17,7 +17,7 @@ use spareline_protocol::{HostPhase, Slot};
 pub use self::stragglers::Verdict;
 use self::{
     detector::{
-        Suspicion, blame_hiccups, detect, is_reduction_stalled, long_batch, own_passes, standstill,
+        Suspicion, blame_hiccups, detect, is_reduction_stalled, least_silence, long_batch, own_passes, patience_with_silence, standstill,
         time_in_exchange,
     },
     inquiry::Inquiry,
@@ -136,6 +136,10 @@ pub(super) fn fence(cx: &Context, suspicions: &mut Vec<Suspicion>) -> Option<Ent
 
 /// Records how the round in flight is doing. The detector's limits follow from that.
 pub(super) fn observe(cx: &mut Context) {
+    let mut silences = std::mem::take(&mut cx.hosts.timing.silences);
+    silences.observe(cx.view(), least_silence(cx.view()));
+    cx.hosts.timing.silences = silences;
+    cx.hosts.timing.patience = patience_with_silence(cx.view());
     let view = cx.view();
     if view.is_paused() && !Copies::of(view).has_every_rank() || view.puts_off_an_update() {
         cx.hosts.timing.lacked_copy_at = cx.now;

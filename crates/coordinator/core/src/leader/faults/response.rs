@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, time::Duration};
 use spareline_protocol::{GroupSet, NeedsGroup, Slot, Timeouts, TroubleKind};
 
 use super::{
-    detector::{Severity, Suspicion, blocking_silence},
+    detector::{Severity, Suspicion, least_silence},
     stragglers::Stragglers,
 };
 use crate::{
@@ -160,7 +160,7 @@ fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
     let participants = view.run_state.participants().len();
     // Hosts do not send their heartbeats at the same moment, so the groups whose timeout is nearly
     // due count too.
-    let nearly_silent = blocking_silence(view).saturating_sub(view.run_state.spec().heartbeat());
+    let nearly_silent = least_silence(view).saturating_sub(view.run_state.spec().heartbeat());
     let is_quiet = |&(_, host): &_| view.silent_for(host) > nearly_silent;
     let quiet = view.working_speakers().filter(is_quiet);
     // The silence of one machine is one fault, however many groups it has hosts in.

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{HostPhase, Timeouts};
+use spareline_protocol::{HostPhase, Now, Timeouts};
 
 use super::View;
 
@@ -93,6 +93,13 @@ impl View<'_> {
         let (late_max, unit) = (self.timeouts().late_max, self.budget().unit);
         let after = self.price_of_change() + self.time_to_redo() + unit / 2;
         (unit * 6).saturating_sub(after).clamp(late_max / 4, late_max)
+    }
+
+    /// The same for a wait that began at this time, when the step may have been late already.
+    pub(crate) fn wait_max_from(&self, began_at: Now) -> Duration {
+        let timing = self.timing();
+        let due_at = timing.step_began_at + timing.evaluation + timing.step.get();
+        self.wait_max().saturating_sub(began_at.saturating_sub(due_at))
     }
 
     /// How much longer a late host may be waited for, if the step has `spent` this on it already. The

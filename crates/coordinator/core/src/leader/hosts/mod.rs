@@ -20,6 +20,7 @@ mod section_votes;
 mod sections;
 mod sent_lanes;
 mod sessions;
+mod silences;
 mod slowness;
 mod table;
 mod ties;

@@ -20,6 +20,11 @@ impl View<'_> {
         changes.connects.get().max(changes.latest_connect)
     }
 
+    /// The same if a host comes in, which may have to be given the state.
+    fn price_of_arrival(&self) -> Duration {
+        self.timing().changes.arrivals.get().max(self.price_of_change())
+    }
+
     /// What it costs to evict so many late groups like this one, redo the exchange, and take them back.
     pub(crate) fn price_of_eviction(
         &self,
@@ -32,12 +37,22 @@ impl View<'_> {
         let tied = self.speakers(group).find(|&it| self.ties(it) != Ties::Loose);
         let restart = tied.map(|it| self.time_to_return(it)).unwrap_or_default();
         let absence = step * missed + restart;
-        self.price_of_change() * 2 + self.time_to_redo() + self.share_of(absence) * count as u32
+        let changes = self.price_of_change() + self.price_of_arrival();
+        changes + self.time_to_redo() + self.share_of(absence) * count as u32
+    }
+
+    /// How long a participant may hold up the step for a reason that may pass, and has lasted this long: until that
+    /// has cost as much as its eviction would.
+    pub(crate) fn time_to_recover(&self, host: HostId, lasted: Duration) -> Duration {
+        let group = self.group(host).filter(|_| self.participates(host));
+        let price = group.map(|it| self.price_of_eviction(it, 1, self.timing().step.get()));
+        let most = self.wait_max_from(self.now.saturating_sub(lasted));
+        price.unwrap_or_default().min(most).max(self.heartbeat_timeout)
     }
 
     /// What it costs to give this participant's slot to a spare. The spare's first step is a trial.
     pub(crate) fn price_of_swap(&self, host: HostId) -> Duration {
-        let arrival = self.timing().changes.arrivals.get().max(self.price_of_change());
+        let arrival = self.price_of_arrival();
         let absence = match self.needs_group(host) {
             NeedsGroup::ToCompute => Duration::ZERO,
             _ => self.price_of_change() + self.share_of(self.time_to_return(host)),

@@ -8,7 +8,7 @@ use spareline_protocol::{GroupId, GroupSet, Now, RunSpec, Timeouts};
 
 pub(crate) use super::medians::{MovingMedian, median};
 use super::{
-    change_times::ChangeTimes, hang_count::Hangs, medians::SAMPLES_TO_RELY_ON, votes::Votes,
+    change_times::ChangeTimes, hang_count::Hangs, medians::SAMPLES_TO_RELY_ON, silences::Silences, votes::Votes,
 };
 use crate::run_state::{RunState, Timings};
 
@@ -16,7 +16,7 @@ use crate::run_state::{RunState, Timings};
 const HEARTBEATS_TO_LEARN: u32 = 30;
 /// Keeps the leader's own heartbeats to a small fraction of a core when it has many connections.
 const HEARTBEAT_GAP_PER_LINK: Duration = Duration::from_micros(75);
-/// About what a wrong eviction costs hosts that must connect anew and check the group that returns.
+/// The least that a wrong eviction costs hosts that must connect anew and check the group that returns.
 const EVICTION_COST: Duration = Duration::from_millis(350);
 /// The leader hears of a working script's progress at least this often.
 const SIGN_OF_LIFE_GAP: Duration = Duration::from_secs(1);
@@ -54,6 +54,9 @@ pub(crate) struct TimingStats {
     pub blocking_timeout: Duration,
     /// The least that the noise allows that timeout to be, where a wrong eviction costs little.
     pub least_blocking_timeout: Duration,
+    /// How long a host that has a slot may be silent, if that is longer than those timeouts.
+    pub patience: Duration,
+    pub silences: Silences,
     /// When the step in flight was announced, or when a paused run resumed it.
     pub step_began_at: Now,
     /// When the current round of that step began.

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     placement::Move,
-    run_state::{Role, RunState},
+    run_state::{Cause, Role, RunState},
 };
 
 /// The run state and the hosts' sessions at one instant. The leader makes every decision about
@@ -207,13 +207,21 @@ impl<'a> View<'a> {
         let session = self.session(host);
         if session.closed {
             Presence::Closed
-        } else if self.silent_for(host) > self.heartbeat_timeout {
+        } else if self.silent_for(host) > self.heartbeat_timeout && !self.may_have_stalled(host) {
             Presence::Silent
         } else if session.link.is_none() {
             Presence::Awaited
         } else {
             Presence::Alive
         }
+    }
+
+    /// Whether the leader still expects this silent host to come back to its slot.
+    fn may_have_stalled(&self, host: HostId) -> bool {
+        let record = self.run_state.assignments().host(host);
+        self.silent_for(host) <= self.timing().patience
+            && record.slot().is_some()
+            && record.blamed != Some(Cause::Silent)
     }
 
     /// Whether the host's relay, on another machine, is silent or hears nothing. The host is then most
@@ -255,9 +263,14 @@ impl<'a> View<'a> {
             && self.run_state.relay_of(host).is_none_or(|relay| self.session(relay).link != link)
     }
 
-    /// Whether the host has a session, and its heartbeats arrive.
+    /// Whether the host has a session, and its heartbeats arrive or are still waited for.
     pub fn is_alive(&self, host: HostId) -> bool {
         self.presence(host) == Presence::Alive
+    }
+
+    /// Whether the host is alive, and not only waited for in the hope that it is.
+    pub(crate) fn is_heard(&self, host: HostId) -> bool {
+        self.is_alive(host) && self.silent_for(host) <= self.heartbeat_timeout
     }
 
     /// The state that the host last reported, unless a restore has made it invalid.

@@ -15,6 +15,7 @@ use super::{
         Limit, PEER_FACTOR, StepProgress, backed_off, lane, lane_heard, margin, time_alone,
         time_for_last_sum,
     },
+    links::silence_of_link,
 };
 use crate::{
     leader::{
@@ -134,7 +135,8 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
         out.extend(view.speakers(group).filter_map(|host| {
             let may_be_long = is_late && view.is_at_own_pace(host);
             let limit = view.timeouts().late_max * u32::from(may_be_long);
-            check_abort(view, host, limit.max(view.heartbeat_timeout))
+            let recovery = view.time_to_recover(host, view.activity(host).cancelled_for?);
+            check_abort(view, host, limit.max(recovery))
         }));
         if is_comparable {
             let margin = margin(view, group, progress);
@@ -312,8 +314,7 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
 fn is_cut_off(view: View, host: HostId) -> bool {
     let is_mute = |&&(peer, silence): &&(_, Duration)| {
         view.run_state.assignments().by_incarnation(peer).is_some_and(|peer| {
-            // A peer that the leader did not hear either was away, which says nothing about a link.
-            let silence = silence.min(view.now.saturating_sub(view.session(peer).returned_at));
+            let silence = silence_of_link(view, peer, silence);
             view.participates(peer) && view.is_alive(peer) && silence > view.heartbeat_timeout * 2
         })
     };

@@ -6,8 +6,11 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Activity, Blocker, Check, GroupId, HostId, HostPhase, Rank, Slot, Ties};
+use spareline_protocol::{
+    Activity, Blocker, Check, GroupId, HostId, HostPhase, Rank, Slot, Ties, TroubleKind,
+};
 
+use super::links::has_given_up;
 use crate::leader::{View, hosts::timing::median, owed};
 
 /// A host may take this many times as long as its peers over any phase other than `Compute`.
@@ -167,9 +170,9 @@ pub fn time_for_last_sum(view: View, pass: Option<Duration>) -> Duration {
     pass + view.timing().usual_exchange(pass) * 2
 }
 
-/// How long a silent participant may hold up a step: as long as its eviction would cost if it were
-/// sound. Where hosts exchange over their standing connections, that is only its group's absence.
-pub fn blocking_silence(view: View) -> Duration {
+/// A participant whose gradient is due may always be silent for this long, since heartbeats are sometimes late.
+/// Less will do where a wrong eviction costs only the group's absence, as hosts then keep their connections.
+pub fn least_silence(view: View) -> Duration {
     let (run_state, timing) = (view.run_state, view.timing());
     if run_state.settings(Rank(0)).is_some() {
         return timing.blocking_timeout;
@@ -178,6 +181,23 @@ pub fn blocking_silence(view: View) -> Duration {
     (run_state.spec().heartbeat() + absence)
         .max(timing.least_blocking_timeout)
         .min(timing.blocking_timeout)
+}
+
+/// How long a silent participant is waited for. `hosts/silences.rs` has the rule.
+pub fn patience_with_silence(view: View) -> Duration {
+    // Once a collective has broken, the groups must connect again in any case.
+    let has_failed =
+        |(_, host)| view.trouble(host) == Some(&TroubleKind::Failed) || has_given_up(view, host);
+    let (timing, group) = (view.timing(), view.run_state.participants().iter().next());
+    match group.filter(|_| !view.is_paused() && !view.working_speakers().any(has_failed)) {
+        Some(group) => {
+            // A run that must pause for the group goes on with it, and misses none of its batches.
+            let absent = usize::from(view.run_state.participants().len() > view.quorum());
+            let price = view.price_of_eviction(group, absent, timing.step.get());
+            timing.silences.best_wait(least_silence(view), view.wait_max(), price)
+        }
+        None => Duration::ZERO,
+    }
 }
 
 /// How far the groups that have a batch have come with the step in flight.
@@ -212,7 +232,8 @@ pub fn margin(view: View, group: GroupId, progress: StepProgress) -> Duration {
     let retries = (timing.admissions + timing.redos).saturating_sub(1);
     let first_step = timeouts.first_step * view.run_state.is_loading().into();
     let margin = doubled(margin, retries).min(timeouts.late_max).max(margin);
-    let spent = view.time_before_redo();
+    // A host does not count the time for which it has stalled.
+    let spent = view.time_before_redo().max(timing.silences.time_in_step());
     let left = if spent.is_zero() { Duration::MAX } else { view.wait_left(spent) };
     margin.min(left) + first_step
 }

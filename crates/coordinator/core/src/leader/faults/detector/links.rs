@@ -110,11 +110,11 @@ fn broken_links(view: View) -> (HostPairs, HostPairs) {
     {
         let (activity, unanswered) = (view.activity(host), &view.session(host).report.unanswered);
         for (peer, silence) in unanswered.iter().filter_map(|(it, time)| Some((find(it)?, *time))) {
-            // A peer that the leader did not hear either was away, which says nothing about a link.
-            let silence = silence.min(view.now.saturating_sub(view.session(peer).returned_at));
+            let silence = silence_of_link(view, peer, silence);
             let is_needed = activity.waits_for == Some(Blocker::Collective)
                 && view.group(peer) == view.group(host)
-                && silence > view.start_up_allowance().max(view.heartbeat_timeout * 2);
+                && silence > view.start_up_allowance().max(view.heartbeat_timeout * 2)
+                && silence > view.time_to_recover(peer, silence);
             if is_needed { &mut needed } else { &mut known }.extend([(host, peer), (peer, host)]);
         }
         if let Some(TroubleKind::GroupUnreachable { peers }) = view.trouble(host) {
@@ -135,17 +135,30 @@ fn broken_links(view: View) -> (HostPairs, HostPairs) {
             && view.participates(host)
             && activity.elapsed >= view.start_up_allowance().max(view.heartbeat_timeout)
         {
+            // A link that only pings have found mute may come back. A trainer's own test has ended the exchange.
+            let may_recover = |peer| {
+                let process = view.run_state.assignments().host(peer).peer.incarnation;
+                unanswered.iter().find(|it| it.0 == process).is_some_and(|&(_, silence)| {
+                    let silence = silence_of_link(view, peer, silence);
+                    silence < view.time_to_recover(peer, silence)
+                })
+            };
             for peer in peers.iter().filter_map(find) {
                 // A link to a witness, or one that does not count yet, still shows which end of
                 // another link is at fault.
                 let is_in_lane = view.participates(peer) && view.group(peer) != view.group(host);
-                let is_needed = is_in_lane && !is_about_to_ping(peer);
+                let is_needed = is_in_lane && !is_about_to_ping(peer) && !may_recover(peer);
                 let links = if is_needed { &mut needed } else { &mut known };
                 links.extend([(host, peer), (peer, host)]);
             }
         }
     }
     (needed, known)
+}
+
+/// A peer that the leader did not hear either was away, which says nothing about a link.
+pub(super) fn silence_of_link(view: View, peer: HostId, unanswered_for: Duration) -> Duration {
+    unanswered_for.min(view.now.saturating_sub(view.session(peer).returned_at))
 }
 
 /// Whether evicting this late host would leave the run to a group that seems to reach neither it
@@ -223,7 +236,7 @@ pub fn witnesses(view: View) -> Vec<(HostId, Option<HostId>)> {
     in_lanes.chain(in_groups).map(choose).collect()
 }
 
-fn has_given_up(view: View, host: HostId) -> bool {
+pub(super) fn has_given_up(view: View, host: HostId) -> bool {
     matches!(view.trouble(host), Some(TroubleKind::Unreachable { peers }) if peers.is_empty())
 }
 
@@ -231,6 +244,8 @@ fn has_given_up(view: View, host: HostId) -> bool {
 pub fn is_reduction_stalled(view: View) -> bool {
     !view.is_paused()
         && !view.run_state.is_only_for_checks()
+        // A silent host explains the stall, and the reports on its return take a moment.
+        && view.now > view.timing().silences.latest_at + view.heartbeat_timeout
         && (is_pass_held_up(view) || is_everyone_stalled(view))
 }
 

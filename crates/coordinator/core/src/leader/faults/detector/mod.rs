@@ -20,7 +20,7 @@ pub(crate) use self::{
     deadlines::{check_last_copy, is_busy},
     failing_passes::hosts_to_try_elsewhere,
     lateness::{blame_hiccups, long_batch, own_passes},
-    limits::{blocking_silence, time_alone},
+    limits::{least_silence, patience_with_silence, time_alone},
     links::{
         cut_off_warning, is_reduction_stalled, standstill, time_in_exchange, witnesses,
         would_leave_cut_off_group,
@@ -97,12 +97,14 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
         (false, _) => [view.heartbeat_timeout * 2; 2],
         // The host may still be on its way from the previous leader.
         (true, Presence::Awaited) => [view.heartbeat_timeout; 2],
-        (true, _) => [view.heartbeat_timeout, blocking_silence(view)],
+        (true, _) => [view.heartbeat_timeout, least_silence(view)],
     };
     let observed = view.silent_for(host);
+    let patience = || timing.patience.min(view.wait_max_from(view.now.saturating_sub(observed)));
     for (severity, limit) in [Severity::Failed, Severity::Blocking].into_iter().zip(limits) {
         let limit = limit.max(view.start_up_allowance());
-        if participates && observed > limit {
+        if participates && observed > limit && observed > patience() {
+            let limit = limit.max(patience());
             return Some(Suspicion::new(
                 severity,
                 host,
@@ -112,12 +114,15 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
         }
     }
 
+    if !session.report.deaf || !view.is_alive(host) {
+        return None;
+    }
+    let observed = session.heard_at.saturating_sub(session.hearing_at);
     let (severity, limit) = match participates {
-        true => (Severity::Blocking, view.heartbeat_timeout),
+        true => (Severity::Blocking, view.time_to_recover(host, observed)),
         false => (Severity::Failed, view.timeouts().stall),
     };
-    let observed = session.heard_at.saturating_sub(session.hearing_at);
-    (session.report.deaf && view.is_alive(host) && observed > limit)
+    (observed > limit)
         .then(|| Suspicion::new(severity, host, Cause::Deaf, Evidence::Deaf { observed, limit }))
 }
 

@@ -1,0 +1,135 @@
+//! How long the leader waits for a host that has gone silent.
+//!
+//! Silence does not say whether a machine has stalled or is lost. Waiting for a stall saves an eviction, and
+//! waiting for a loss only puts that off. So the leader remembers how the latest silences have ended, and waits
+//! for as long as would have cost least over all of them. While that leaves a choice, it waits as long as the
+//! eviction would cost. A new leader begins anew.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use spareline_protocol::{HostId, Incarnation, Now};
+
+use super::{Presence, View};
+
+const SILENCES_KEPT: usize = 32;
+/// The next stall may well be this much longer than those that were seen.
+const HEADROOM: f64 = 1.5;
+
+/// Hosts that fall silent together, as those of a rack do, cost one eviction.
+#[derive(Debug)]
+struct Silence {
+    since: Now,
+    length: Duration,
+    /// Those that have not been heard again, and whether the step still waits for one of them.
+    hosts: BTreeMap<HostId, Incarnation>,
+    is_awaited: bool,
+    /// Whether one of them will never be.
+    is_loss: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Silences {
+    recent: VecDeque<Silence>,
+    /// When a participant was last silent.
+    pub latest_at: Now,
+    /// When the step in flight began, and for how long it has had a silent participant.
+    in_step: (Now, Duration),
+}
+
+impl Silences {
+    /// Follows the participants that have been silent for longer than `least`.
+    pub fn observe(&mut self, view: View, least: Duration) {
+        let incarnation = |host| view.run_state.assignments().host(host).peer.incarnation;
+        let slack = view.run_state.spec().heartbeat() * 2;
+        for (_, host) in view.working_speakers() {
+            let silent_for = view.silent_for(host);
+            if silent_for > least
+                && view.session(host).link.is_some()
+                && !self.recent.iter().any(|it| it.hosts.contains_key(&host))
+            {
+                let since = view.now.saturating_sub(silent_for);
+                self.begun_at(since, slack).hosts.insert(host, incarnation(host));
+            }
+        }
+        let step_began_at = view.timing().step_began_at;
+        if self.in_step.0 != step_began_at {
+            self.in_step = (step_began_at, Duration::ZERO);
+        }
+        for it in self.recent.iter_mut().filter(|it| !it.hosts.is_empty()) {
+            it.length = view.now.saturating_sub(it.since);
+            it.is_loss = it.length > view.timeouts().late_max
+                || it.hosts.iter().any(|(&host, &process)| {
+                    incarnation(host) != process || view.presence(host) == Presence::Closed
+                });
+            it.hosts.retain(|&host, _| !it.is_loss && view.silent_for(host) + slack >= it.length);
+            it.is_awaited = it.hosts.keys().any(|&host| view.participates(host));
+            if it.is_awaited {
+                let from = it.since.max(self.latest_at).max(step_began_at);
+                self.in_step.1 += view.now.saturating_sub(from);
+                self.latest_at = view.now;
+            }
+        }
+    }
+
+    fn begun_at(&mut self, since: Now, slack: Duration) -> &mut Silence {
+        let is_same = |it: &Silence| !it.hosts.is_empty() && it.since.abs_diff(since) <= slack;
+        let nth = self.recent.iter().position(is_same).unwrap_or_else(|| {
+            self.recent.drain(..(self.recent.len() + 1).saturating_sub(SILENCES_KEPT));
+            let (length, hosts) = Default::default();
+            self.recent.push_back(Silence { since, length, hosts, is_awaited: true, is_loss: false });
+            self.recent.len() - 1
+        });
+        &mut self.recent[nth]
+    }
+
+    /// For how long the step in flight has had a silent participant.
+    pub fn time_in_step(&self) -> Duration {
+        self.in_step.1
+    }
+
+    /// The best wait from `least` to `most`, if an eviction has this price.
+    pub fn best_wait(&self, least: Duration, most: Duration, price: Duration) -> Duration {
+        let length = |it: &Silence| match it.is_loss || !it.hosts.is_empty() {
+            true => Duration::MAX,
+            false => it.length,
+        };
+        let lengths = self.recent.iter().filter(|it| !it.is_awaited).map(length);
+        best_wait(&Vec::from_iter(lengths), least, most.max(least), price)
+    }
+}
+
+fn best_wait(lengths: &[Duration], least: Duration, most: Duration, price: Duration) -> Duration {
+    let cost = |wait| lengths.iter().map(move |&it| if it <= wait { it } else { wait + price });
+    let stalls = lengths.iter().filter(|&&it| it <= most).map(|it| it.mul_f64(HEADROOM));
+    let waits = stalls.chain([least, price]).map(|it| it.clamp(least, most));
+    let best = waits.min_by_key(|&it| (cost(it).sum::<Duration>(), std::cmp::Reverse(it)));
+    best.unwrap_or(least)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leader::testing::ms;
+
+    #[test]
+    fn the_wait_is_what_would_have_cost_least() {
+        const LOST: u64 = u64::MAX;
+        let rows: [(&str, &[u64], u64); 7] = [
+            ("nothing is known", &[], 3000),
+            ("all have come back", &[500, 1000], 3000),
+            ("none has", &[LOST], 350),
+            ("some have", &[LOST, 1000, 600], 1500),
+            ("too few have", &[LOST, LOST, LOST, 1000], 350),
+            ("they take longer than an eviction", &[8000, 9000], 350),
+            ("one does, and the others make up for it", &[2000, 2000, 4000], 6000),
+        ];
+        for (name, lengths, wait) in rows {
+            let lengths = Vec::from_iter(lengths.iter().map(|&it| ms(it)));
+            assert_eq!(best_wait(&lengths, ms(350), ms(20_000), ms(3000)), ms(wait), "{name}");
+        }
+        assert_eq!(best_wait(&[], ms(350), ms(20_000), ms(60_000)), ms(20_000));
+    }
+}

@@ -1,0 +1,105 @@
+//! Machines and links that stall for a moment, under the rule of cost.
+
+use std::time::Duration;
+
+use spareline_coordinator_core::run_state::{Cause, Change};
+use spareline_protocol::Step;
+use spareline_sim::{Disk, Fault, Shape, World};
+
+use crate::staging::{FOR_GOOD, at_step, holder};
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// Eight groups with steps of 1 s. An eviction costs two connects of 1.5 s.
+fn cluster(ranks: u32) -> World {
+    let (connect_time, has_collectives) = (ms(1500), ranks > 1);
+    let mut shape =
+        Shape { connect_time, has_collectives, own_exchange: true, ..Shape::plain(8, ranks) };
+    (shape.spec.min_groups, shape.spec.relays) = (4, Some(ranks > 1));
+    shape.spec.checks.sample_share = 0.0;
+    at_step(shape, 0, 12)
+}
+
+/// Why hosts are blamed from now until the end of so many steps.
+fn causes(world: &mut World, steps: u64) -> Vec<Cause> {
+    let until = Step(world.committed().0 + steps);
+    assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() >= until), Ok(true));
+    let cause = |it| if let Change::Fault { fault, .. } = it { Some(fault.cause) } else { None };
+    world.take_changes().into_iter().filter_map(cause).collect()
+}
+
+fn is_evicted_within(world: &mut World, time: Duration) -> bool {
+    world.run_until(time, |it| it.run_state().unwrap().participants().len() < 8).unwrap()
+}
+
+#[test]
+fn a_stall_that_costs_less_than_an_eviction_is_waited_for_at_any_point_of_a_step() {
+    for ranks in [1, 4] {
+        let mut world = cluster(ranks);
+        for nth in 0..12 {
+            assert_eq!(world.run_for(ms(87 * u64::from(nth))), Ok(()));
+            let node = holder(&world, &format!("g{}r{}", nth % 8, nth % ranks));
+            world.inflict(Fault::Pause(node), ms(2500));
+            assert_eq!(causes(&mut world, 3), [], "stall {nth} with {ranks} ranks");
+        }
+    }
+}
+
+#[test]
+fn a_process_that_has_died_is_not_waited_for() {
+    let mut world = cluster(1);
+    let node = holder(&world, "g1r0");
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+    assert!(is_evicted_within(&mut world, ms(100)));
+}
+
+#[test]
+fn the_leader_learns_whether_silent_hosts_come_back() {
+    let mut world = cluster(1);
+    for (slot, is_first) in [("g1r0", true), ("g2r0", false)] {
+        world.inflict(Fault::Pause(holder(&world, slot)), FOR_GOOD);
+        assert_eq!(is_evicted_within(&mut world, ms(1500)), !is_first);
+        assert_eq!(causes(&mut world, 10), [Cause::Silent]);
+    }
+    let evictions = ["g3r0", "g4r0", "g5r0", "g6r0", "g7r0"].map(|slot| {
+        world.inflict(Fault::Pause(holder(&world, slot)), ms(1200));
+        causes(&mut world, 10).len()
+    });
+    assert!(evictions[0] == 1 && evictions[3..] == [0, 0], "{evictions:?}");
+}
+
+#[test]
+fn a_mute_link_is_waited_for_until_that_has_cost_as_much_as_an_eviction() {
+    let mut shape = Shape { connect_time: ms(1500), own_exchange: true, ..Shape::plain(4, 1) };
+    (shape.spec.min_groups, shape.spec.timeouts.reduce) = (2, ms(15_000));
+    for (lasts, expected) in [(ms(3500), &[][..]), (FOR_GOOD, &[Cause::Unreachable])] {
+        let mut world = at_step(shape.clone(), 0, 12);
+        let [from, to] = ["g1r0", "g2r0"].map(|it| vec![holder(&world, it)]);
+        world.inflict(Fault::Cut { from, to, is_one_way: false, severs: false }, lasts);
+        assert_eq!(causes(&mut world, 1), expected);
+    }
+}
+
+/// An eviction costs more than the longest wait here, and neither symptom may get all of that.
+#[test]
+fn a_host_that_both_hangs_and_stalls_costs_under_30_s() {
+    for silent_after in [ms(0), ms(35_000)] {
+        let mut shape = Shape { own_exchange: true, connect_time: ms(5000), ..Shape::plain(4, 1) };
+        (shape.compute_time, shape.spec.timeouts.reduce) = (ms(20_000), ms(15_000));
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 0.0);
+        let mut world = at_step(shape, 0, 8);
+        let (step, node) = (world.committed(), holder(&world, "g1r0"));
+        world.inflict(Fault::Hang { node, is_deaf: true }, FOR_GOOD);
+        assert_eq!(world.run_for(silent_after), Ok(()));
+        world.inflict(
+            Fault::Pause(node),
+            if silent_after.is_zero() { ms(17_000) } else { FOR_GOOD },
+        );
+        assert_eq!(
+            world.run_until(ms(50_000) - silent_after, |it| it.committed() > step),
+            Ok(true)
+        );
+    }
+}
