@@ -617,7 +617,7 @@ impl Host {
         self.slice.expire(now, timeout);
         self.late_ranks.expire(now, timeout);
         self.stored_sums.loader.expire(now, timeout);
-        let awaited = self.step.check_exchange(now, timeout, out);
+        let awaited = self.step.check_exchange(now, view, timeout, out);
         let watched = awaited.iter().copied().chain(neighbours(view, &activity, timeout));
         self.pings.watch(now, timeout, watched, out);
         if self.step.stage().is_some() {

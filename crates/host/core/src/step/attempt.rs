@@ -253,6 +253,7 @@ impl Attempt {
     pub fn check_exchange(
         &mut self,
         now: Now,
+        view: &ClusterView,
         timeout: Duration,
         out: &mut Vec<Effect>,
     ) -> Vec<Peer> {
@@ -277,10 +278,11 @@ impl Attempt {
         if !is_late {
             return Vec::new();
         }
-        // A collective cannot say which link is broken, so the host pings every participant. Its
+        // A collective cannot say which link is broken, so the host pings all of its partners. Its
         // pings most likely cross the same link.
-        let awaited =
-            self.all_reduce().map_or_else(|| hosts.others().collect(), |it| it.awaited(hosts));
+        let awaited = self
+            .all_reduce()
+            .map_or_else(|| hosts.partners(&view.round).clone(), |it| it.awaited(hosts));
         awaited.into_iter().map(|it| hosts.peer(it)).collect()
     }
 
@@ -297,6 +299,8 @@ impl Attempt {
 
 #[cfg(test)]
 mod tests {
+    use spareline_protocol::Zones;
+
     use super::*;
     use crate::testing::{TIMEOUT, layout, ms, peer, view};
 
@@ -325,9 +329,22 @@ mod tests {
         let (mut attempt, peers) = (by_trainer(), vec![peer(1).incarnation]);
         assert!(attempt.hand_to_trainer(ms(0)));
         attempt.on_exchanged(Err(peers.clone()));
-        assert_eq!(attempt.check_exchange(ms(0), TIMEOUT, &mut Vec::new()), []);
+        assert_eq!(attempt.check_exchange(ms(0), &view(&[0, 1], 5), TIMEOUT, &mut Vec::new()), []);
         let trouble = attempt.link_trouble(Vec::new());
         assert_eq!(trouble, Some(TroubleKind::Unreachable { peers }));
+    }
+
+    /// A ping from every host to every other one would take 36,000 connections at 192 groups.
+    #[test]
+    fn a_long_exchange_of_a_large_lane_pings_only_the_partners() {
+        let groups = Vec::from_iter(0..192);
+        let mut view = view(&groups, 5);
+        view.set_lane(crate::testing::lane(&Vec::from_iter(0..192)));
+        view.round.zones = Zones::in_teams(groups.iter().map(|&it| (GroupId(it), "")));
+        let mut attempt = Attempt::new(&view, &layout(), None).unwrap();
+        assert!(attempt.hand_to_trainer(ms(0)));
+        let pinged = attempt.check_exchange(ms(2000), &view, TIMEOUT, &mut Vec::new());
+        assert!((15..=30).contains(&pinged.len()) && pinged.contains(&peer(1)), "{pinged:?}");
     }
 
     #[test]
@@ -336,7 +353,10 @@ mod tests {
         assert!(attempt.hand_to_trainer(ms(0)));
         attempt.on_exchanged(Err(Vec::new()));
         assert!(!attempt.hand_to_trainer(ms(0)));
-        assert_eq!(attempt.check_exchange(ms(0), TIMEOUT, &mut Vec::new()), [peer(1)]);
+        assert_eq!(
+            attempt.check_exchange(ms(0), &view(&[0, 1], 5), TIMEOUT, &mut Vec::new()),
+            [peer(1)]
+        );
         let trouble = attempt.link_trouble(Vec::new());
         assert!(
             matches!(trouble, Some(TroubleKind::Unreachable { peers, .. }) if peers.is_empty())

@@ -410,10 +410,14 @@ impl CurrentStep {
     pub fn check_exchange(
         &mut self,
         now: Now,
+        view: &ClusterView,
         timeout: Duration,
         out: &mut Vec<Effect>,
     ) -> Vec<Peer> {
-        self.attempt.as_mut().map(|it| it.check_exchange(now, timeout, out)).unwrap_or_default()
+        self.attempt
+            .as_mut()
+            .map(|it| it.check_exchange(now, view, timeout, out))
+            .unwrap_or_default()
     }
 
     /// What the leader must know, given the awaited peers that do not answer pings.

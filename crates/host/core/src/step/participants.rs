@@ -1,10 +1,13 @@
 //! The hosts of this lane that take part in one round.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::OnceLock,
+};
 
-use spareline_protocol::{GroupId, Incarnation, Peer};
+use spareline_protocol::{GroupId, Incarnation, Peer, Round};
 
-use crate::view::ClusterView;
+use crate::{allotment::Allotment, view::ClusterView};
 
 /// A participant's *index* is its position in ascending order of group, like a rank in a process
 /// group. Every host of the lane numbers them alike.
@@ -14,6 +17,7 @@ pub struct Participants {
     indices: BTreeMap<Incarnation, usize>,
     /// The index of this host.
     pub me: usize,
+    partners: OnceLock<BTreeSet<usize>>,
 }
 
 impl Participants {
@@ -23,7 +27,8 @@ impl Participants {
             view.round.participants.iter().map(|group| Some((group, view.lane_peer(group)?)));
         let hosts: Vec<_> = hosts.collect::<Option<_>>()?;
         let indices = hosts.iter().map(|(_, peer)| peer.incarnation).zip(0..).collect();
-        Some(Self { me: hosts.iter().position(|&(group, _)| group == me)?, hosts, indices })
+        let me = hosts.iter().position(|&(group, _)| group == me)?;
+        Some(Self { me, hosts, indices, partners: OnceLock::new() })
     }
 
     pub fn count(&self) -> usize {
@@ -44,6 +49,20 @@ impl Participants {
 
     pub fn index_of_group(&self, group: GroupId) -> Option<usize> {
         self.hosts.binary_search_by_key(&group, |&(group, _)| group).ok()
+    }
+
+    /// The indices of those with which this host's trainer exchanges anything in their round.
+    pub fn partners(&self, round: &Round) -> &BTreeSet<usize> {
+        self.partners.get_or_init(|| {
+            let (ranks, allotment) = (Allotment::ranks(round), Allotment::of(round));
+            let own = ranks.iter().position(|&it| Some(it) == self.group(self.me));
+            match own.filter(|_| allotment.is_staged()).map(|it| allotment.partners(it)) {
+                Some(partners) => {
+                    partners.iter().filter_map(|&it| self.index_of_group(ranks[it])).collect()
+                }
+                None => self.others().collect(),
+            }
+        })
     }
 
     /// The indices of the other hosts, starting after this one and wrapping around.
