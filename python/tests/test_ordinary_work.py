@@ -1,5 +1,6 @@
 """What scripts do every day is no fault: a logger is slow to open, and a loader loses a worker."""
 
+import json
 import multiprocessing
 import os
 import signal
@@ -76,3 +77,26 @@ def test_opening_a_logger_evicts_nobody(cluster: Cluster):
     cluster.launch(options, script, logged)
     step = int(cluster.until("a step was logged", lambda: logged.read_text().split())[0])
     assert cluster.until("the next step", lambda: cluster.commits().get(step + 1)) == [0, 1]
+
+
+STEADY_LOGGING = """
+import time, torch, spareline
+torch.manual_seed(0)
+model = torch.nn.Linear(4, 1)
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=1e-3))
+
+def body(batch):
+    (loss := model(batch).square().mean()).backward()
+    if (commit := run.step(loss)) and run.is_main and commit.step > 120:
+        time.sleep(0.25)
+
+run.train(body, lambda _: torch.randn(64, 4))
+"""
+
+
+def test_slow_logging_is_no_time_of_the_main_groups_machine(cluster: Cluster):
+    (script := cluster.out / "logs.py").write_text(STEADY_LOGGING)
+    cluster.launch("--groups 2 --min-groups 2 --coordinators 1", script)
+    cluster.until("ten steps were logged", lambda: cluster.commits().get(132))
+    profile = json.loads(cluster.command("profile", "--json", "--steps=8"))
+    assert {it["phase"]: it["longest_s"] for it in profile["phases"]}["script"] >= 0.25

@@ -16,9 +16,9 @@ from spareline.errors import GroupBroken
 from spareline.process import launcher
 from spareline.training.trainer import Trainer
 
-#: A new main process may have to open its loggers, perhaps only at its first logging interval. So
-#: in this many steps, the other groups wait this long for it without a `run.evaluating()`.
-_GRACE_STEPS, _GRACE_S = 100, 10.0
+#: The other groups wait this long for that work without a `run.evaluating()`. Its time belongs to
+#: the role, so no eviction or swap would save it.
+_GRACE_S = 10.0
 
 
 class FollowUp:
@@ -43,8 +43,7 @@ class FollowUp:
         self._unreported: int | None = None
         #: False for a trainer that makes up for the run's last step by itself.
         self.covers_last_step = True
-        #: How many more steps have a grace, and when that of the present one ends.
-        self._graces_left = _GRACE_STEPS
+        #: When the grace of the present step ends.
         self._grace_ends_at: float | None = None
 
     def connect(self, host: Host) -> None:
@@ -59,7 +58,7 @@ class FollowUp:
 
     def is_main_group(self) -> bool:
         """The script asks this, so such work may follow."""
-        if self._begun is not None and self._graces_left and self._host is not None:
+        if self._begun is not None and self._host is not None:
             self._grace_ends_at = self._grace_ends_at or time.monotonic() + _GRACE_S
             self._host.excuse_script(self._grace_ends_at - time.monotonic())
         return self._trainer.is_main_group
@@ -74,7 +73,7 @@ class FollowUp:
 
     def _leave_work(self) -> int | None:
         if self._grace_ends_at is not None and self._host is not None:
-            self._graces_left, self._grace_ends_at = self._graces_left - 1, None
+            self._grace_ends_at = None
             self._host.excuse_script(0)
         step, self._begun = self._begun, None
         return step
