@@ -124,3 +124,15 @@ fn full_disks_give_up_a_stored_checkpoint_as_soon_as_a_newer_one_is_complete() {
 fn a_host_that_dials_again_does_not_put_off_its_kill() {
     assert_eq!(campaign(6_900_000_800_891..6_900_000_800_892, 1).failures, []);
 }
+
+/// In the first, one disk keeps another lane's copies too. In the second, every sync takes 26 s.
+#[test]
+fn slow_disks_have_no_exchange_redone() {
+    assert_eq!(campaign([6227, 82_010_952].into_iter(), 2).failures, []);
+}
+
+/// The step in which another group takes the evaluation over is shorter than a heartbeat.
+#[test]
+fn a_host_that_hangs_in_an_evaluation_is_replaced_however_short_the_steps_are() {
+    assert_eq!(campaign(95_003_164..95_003_165, 1).failures, []);
+}

@@ -284,3 +284,18 @@ fn a_slow_rank_of_a_sharded_group_is_swapped_behind_a_lead() {
         assert_ne!(holder(&world, "g1r2"), node);
     }
 }
+
+#[test]
+fn a_spare_from_another_domain_is_taken_only_for_twice_the_delay() {
+    let [near, distant] = [false, true].map(|is_distant| {
+        let mut shape = Shape { own_exchange: true, ..Shape::plain(4, 2) };
+        (shape.spec.min_groups, shape.spec.timeouts.swap_min) = (2, ms(3000));
+        let mut world = at_step(shape, 0, 12);
+        let node = holder(&world, if is_distant { "g1r0" } else { "g2r0" });
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+        train(&mut world, 10);
+        world.delay(holder(&world, "g1r1"), StepPhase::Pass, |_| ms(200));
+        (1..60).find(|_| !train(&mut world, 1).verdicts.is_empty()).unwrap()
+    });
+    assert!(near < 22 && (30..40).contains(&distant), "{near} and {distant} steps");
+}

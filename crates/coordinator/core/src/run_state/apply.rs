@@ -624,7 +624,10 @@ impl RunState {
             hiccups,
             hands_over_debt: _,
             cleared,
+            failed_disks,
         } = membership;
+        let redo = redo || failed_disks.is_some();
+        failed_disks.into_iter().for_each(|it| self.stored_sums.set_failed_disks(it));
         for host in cleared {
             self.assignments.clear_of_slowness(host);
             out.push(Change::Cleared(host));

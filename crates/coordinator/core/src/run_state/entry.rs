@@ -343,6 +343,9 @@ pub struct Membership {
     /// In a commit, the hosts that were swapped for slowness, and whose successors are no faster.
     #[serde(default)]
     pub cleared: Vec<HostId>,
+    /// In a commit, the disks that the stripes avoid from the next step on, if those change.
+    #[serde(default)]
+    pub failed_disks: Option<spareline_protocol::FailedDisks>,
 }
 
 /// A consequence of applying an entry. The leader reacts to these, and operators are shown them.

@@ -17,8 +17,8 @@ use spareline_protocol::{HostPhase, Slot};
 pub use self::stragglers::Verdict;
 use self::{
     detector::{
-        Suspicion, blame_hiccups, detect, is_reduction_stalled, least_silence, long_batch, own_passes, patience_with_silence, standstill,
-        time_in_exchange,
+        Suspicion, blame_hiccups, detect, is_reduction_stalled, least_silence, long_batch,
+        own_passes, patience_with_silence, standstill, time_in_exchange,
     },
     inquiry::Inquiry,
     response::{
@@ -27,7 +27,7 @@ use self::{
     stragglers::Stragglers,
 };
 use super::{View, context::Context, hosts::copies::Copies, notify, step_times::Delays};
-use crate::run_state::{Change, Entry, Membership};
+use crate::run_state::{Change, Entry, Membership, Settlement};
 
 #[derive(Default)]
 pub(super) struct Faults {
@@ -104,6 +104,12 @@ impl Faults {
                 cx.hosts.timing.hangs.note_fault(run_state, fault);
                 self.inquiry.note_blame(fault.host);
                 notify::discard_if_outvoted(cx, fault.host);
+            }
+            Change::Debt { how: Settlement::HandedOver(_) | Settlement::ToDeputy(_), .. } => {
+                let view = cx.view();
+                let absent = view.absent_groups().flat_map(|it| view.members(it));
+                let blamed = absent.filter(|&it| run_state.assignments().host(it).blamed.is_some());
+                Vec::from_iter(blamed).into_iter().for_each(|it| cx.hosts.note_relief(now, it));
             }
             Change::Ended(_) => cx.hosts.timing.hangs = Default::default(),
             _ => {}

@@ -8,6 +8,7 @@ use std::time::Duration;
 use spareline_protocol::{GroupId, HostId, HostPhase, NeedsGroup, Rank, Ties};
 
 use super::View;
+use crate::run_state::Role;
 
 /// A group that is evicted for lateness misses the step in flight and the next.
 const STEPS_MISSED: u32 = 2;
@@ -57,7 +58,23 @@ impl View<'_> {
             NeedsGroup::ToCompute => Duration::ZERO,
             _ => self.price_of_change() + self.share_of(self.time_to_return(host)),
         };
-        (arrival + absence + self.share_of(self.timing().step.get())).max(self.timeouts().swap_min)
+        let swap = arrival + absence + self.share_of(self.timing().step.get());
+        swap.max(self.timeouts().swap_min) * if self.are_spares_distant(host) { 2 } else { 1 }
+    }
+
+    /// Whether every spare would take the host's group out of its zone, or its neighbours out of their domain. It
+    /// then takes a second swap to bring the slot home.
+    fn are_spares_distant(&self, host: HostId) -> bool {
+        let (assignments, spec) = (self.run_state.assignments(), self.run_state.spec());
+        let own = assignments.host(host);
+        let spares = assignments.unassigned().filter(|&(spare, it)| {
+            it.role == Role::Spare && self.is_alive(spare) && !self.is_known_slow(spare)
+        });
+        let mut spares = spares.map(|it| it.1).peekable();
+        spares.peek().is_some()
+            && spares.all(|it| {
+                it.zone != own.zone || spec.hosts_per_domain > 1 && it.domain != own.domain
+            })
     }
 
     /// How long the others exchange again after an eviction.

@@ -44,6 +44,8 @@ pub struct Session {
     pub(crate) troubled_at: Now,
     /// When this leader gave it its slot.
     pub(crate) assigned_at: Now,
+    /// When another group last took over what follows a step, while this host was blamed.
+    pub(crate) relieved_at: Now,
     /// When it last reported that it hears the leader.
     pub(crate) hearing_at: Now,
     /// The last time at which it is known not to have wanted to leave.

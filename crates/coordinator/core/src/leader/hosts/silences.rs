@@ -79,7 +79,13 @@ impl Silences {
         let nth = self.recent.iter().position(is_same).unwrap_or_else(|| {
             self.recent.drain(..(self.recent.len() + 1).saturating_sub(SILENCES_KEPT));
             let (length, hosts) = Default::default();
-            self.recent.push_back(Silence { since, length, hosts, is_awaited: true, is_loss: false });
+            self.recent.push_back(Silence {
+                since,
+                length,
+                hosts,
+                is_awaited: true,
+                is_loss: false,
+            });
             self.recent.len() - 1
         });
         &mut self.recent[nth]

@@ -396,6 +396,10 @@ impl HostTable {
         self.former_votes.take()
     }
 
+    pub fn note_relief(&mut self, now: Now, host: HostId) {
+        self.sessions[host.index()].relieved_at = now;
+    }
+
     pub fn quarantine(&mut self, now: Now, host: HostId, steps: u32) {
         self.sessions[host.index()].quarantine = (now, steps);
     }

@@ -8,7 +8,8 @@ use spareline_protocol::{GroupId, GroupSet, Now, RunSpec, Timeouts};
 
 pub(crate) use super::medians::{MovingMedian, median};
 use super::{
-    change_times::ChangeTimes, hang_count::Hangs, medians::SAMPLES_TO_RELY_ON, silences::Silences, votes::Votes,
+    change_times::ChangeTimes, hang_count::Hangs, medians::SAMPLES_TO_RELY_ON, silences::Silences,
+    votes::Votes,
 };
 use crate::run_state::{RunState, Timings};
 
@@ -46,6 +47,8 @@ pub(crate) struct TimingStats {
     pub slowest: MovingMedian,
     /// How much longer the slowest group takes than the median group.
     pub spread: MovingMedian,
+    /// How long the median disk takes to sync its part of a sum.
+    pub syncs: MovingMedian,
     /// The time from the end of a process that starts over until its successor joins.
     pub restarts: MovingMedian,
     /// A host that sends no heartbeat for this long counts as silent.

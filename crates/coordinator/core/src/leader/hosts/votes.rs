@@ -5,7 +5,8 @@ mod group_pass;
 use std::time::Duration;
 
 use spareline_protocol::{
-    Ballot, Digest, GroupId, HostId, Now, PassTotal, Rank, SectionVote, Slot, Step, Tally, Vote,
+    Ballot, Digest, GroupId, HostId, Now, PassTotal, Rank, SectionVote, Slot, Step, StepTimes,
+    Tally, Vote,
 };
 
 pub(crate) use self::group_pass::GroupPass;
@@ -19,6 +20,7 @@ pub(crate) struct Votes {
     by_group: Vec<GroupVotes>,
     ranks: usize,
     section_ranks: usize,
+    has_leads: bool,
     /// How many sections have yet to vote.
     missing: usize,
     /// Whether some voter has named a group that it waited for.
@@ -73,7 +75,8 @@ impl Votes {
         };
         let (by_group, missing) =
             (spec.group_ids().map(empty).collect(), participants.len() * sections);
-        Self { by_group, ranks, section_ranks, missing, ..Self::default() }
+        let has_leads = spec.uses_relays();
+        Self { by_group, ranks, section_ranks, has_leads, missing, ..Self::default() }
     }
 
     /// Counts the vote of a slot among the participants.
@@ -148,6 +151,20 @@ impl Votes {
     pub fn sections_of(&self, group: GroupId) -> impl Iterator<Item = &SectionVote> {
         let sections = self.by_group.get(group.index()).into_iter().flat_map(|it| &it.sections);
         sections.filter_map(|it| it.vote.as_ref())
+    }
+
+    /// The ranks of a group that may have kept the others waiting, each with the first rank that it stands for.
+    /// Of a section that votes as one, only the busiest is known.
+    pub fn busy_ranks(&self, group: GroupId) -> impl Iterator<Item = (Rank, Rank, &StepTimes)> {
+        let sections = self.by_group.get(group.index()).into_iter().flat_map(|it| &it.sections);
+        sections.filter_map(|it| Some((it, it.vote.as_ref()?))).flat_map(move |(section, vote)| {
+            let (first, (busiest, times)) = (vote.first.rank, &vote.times.busiest);
+            let singles = (0..vote.ranks * u32::from(!self.has_leads)).filter_map(move |nth| {
+                let rank = Rank(first.0 + nth);
+                Some((rank, rank, &section.singles.vote(nth as usize)?.times))
+            });
+            singles.chain(self.has_leads.then_some((first, *busiest, times)))
+        })
     }
 
     /// The section that has this rank in each group, with the rank's place in it.

@@ -9,7 +9,9 @@
 //!
 //! Every host is idle from the last vote until the announcement, so all work between them counts.
 
-use spareline_protocol::{Digest, Down, Generation, HostId, Now, Round, SectionVote, Step, Vote};
+use spareline_protocol::{
+    Digest, Down, FailedDisks, Generation, HostId, Now, Round, SectionVote, Step, Vote,
+};
 
 use super::{
     View,
@@ -190,7 +192,10 @@ impl StepInFlight {
             || results.passes().iter().any(|it| it.1.may_be_noisy || it.1.extras_may_differ);
         let Storage { disk_failures, sums, .. } = &mut *cx.storage;
         match disk_failures.judge(view, &sums.writes, !is_noisy, &digests) {
-            SumVerdict::Commit => Some(self.commit(cx, digests, results, parts)),
+            SumVerdict::Commit => Some(self.commit(cx, digests, results, parts, None)),
+            SumVerdict::CommitAndMove(failed) => {
+                Some(self.commit(cx, digests, results, parts, Some(failed)))
+            }
             SumVerdict::Wait => None,
             SumVerdict::Redo(entry) => {
                 self.redone_for_disks = Some(run_state.generation());
@@ -225,6 +230,7 @@ impl StepInFlight {
         digests: Vec<Digest>,
         results: &StepResults,
         parts: Parts,
+        failed_disks: Option<FailedDisks>,
     ) -> Entry {
         let Context { now, run_state, .. } = *cx;
         let Parts { faults, verification, membership, recovery } = parts;
@@ -245,7 +251,7 @@ impl StepInFlight {
 
         let (view, votes) = (cx.hosts.view(now, run_state), cx.hosts.votes());
         let mut next = membership.next_step(view, &digests, faults, recovery);
-        next.tried = review::passed(view, results);
+        (next.tried, next.failed_disks) = (review::passed(view, results), failed_disks);
         review::keep_an_older_group(view, &mut next);
         next.trials = verification.trials(view, results, &next);
         next.hands_over_debt = super::owed::is_handover_due(view);

@@ -2,10 +2,10 @@
 //!
 //! Groups wait for each other twice in a step: in the exchange, for the last gradient, and in the commit, for
 //! the last vote. At each point a group is compared with the median group, so that what all share counts
-//! against nobody. The first delay is that of the group's busiest rank, since its other ranks were only
-//! blocked. The second is that of the rank which voted last.
+//! against nobody. The first delay is that of the rank whose own work was furthest above its peers', since
+//! the others were only blocked. The second is that of the rank which voted last.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{GroupId, GroupSet, HostId, Rank, Slot, StepPhase, StepTimes};
 
@@ -62,6 +62,8 @@ struct Arrival<'a> {
     at: Duration,
     slot: Slot,
     times: &'a StepTimes,
+    /// Those of the ranks that it is compared with.
+    usual: &'a StepTimes,
 }
 
 /// The delays of these groups of a step that has committed, early ones included.
@@ -70,18 +72,21 @@ pub(crate) fn find(run_state: &RunState, votes: &Votes, groups: &GroupSet) -> Ve
         Checks, Collectives, Disk, Exchange, HeldUp, Load, Pass, Script, Snapshot, Standby, Update,
     };
     let slot = |group, rank: Rank| Slot { group, rank };
-    let gradient = |group: GroupId| {
-        let ranks = votes.sections_of(group).map(|it| &it.times.busiest);
-        let (rank, times) = ranks.max_by_key(|it| it.1.total(&StepPhase::OWN))?;
-        let at = times.took().saturating_sub(times.get(HeldUp));
-        Some(Arrival { at, slot: slot(group, *rank), times })
-    };
-    let vote = |group: GroupId| {
-        let ranks = votes.sections_of(group).map(|it| &it.times.last_voter);
-        let (rank, times) = ranks.max_by_key(|it| it.1.until_end_of(Standby))?;
-        Some(Arrival { at: times.until_end_of(Standby), slot: slot(group, *rank), times })
-    };
     let before = [Snapshot, Update, Script, Load, Checks, Collectives, Pass];
+    // The stages of a pipeline differ, so each rank is compared with its like in the other groups.
+    let mut lanes = BTreeMap::<Rank, Vec<&StepTimes>>::new();
+    for (lane, _, times) in groups.iter().flat_map(|group| votes.busy_ranks(group)) {
+        lanes.entry(lane).or_default().push(times);
+    }
+    let usual = lanes.into_iter().map(|(lane, times)| (lane, medians(&times, &before)));
+    let usual = BTreeMap::from_iter(usual);
+    let gradient = |group: GroupId| {
+        let own = |times: &StepTimes| times.total(&StepPhase::OWN).as_micros() as i64;
+        let excess = |&(lane, _, times): &_| own(times) - own(&usual[&lane]);
+        let (lane, rank, times) = votes.busy_ranks(group).max_by_key(excess)?;
+        let ends = votes.busy_ranks(group).map(|(.., it)| it.took().saturating_sub(it.get(HeldUp)));
+        Some(Arrival { at: ends.max()?, slot: slot(group, rank), times, usual: &usual[&lane] })
+    };
     let mut delays = share_out(run_state, groups.iter().filter_map(gradient).collect(), &before);
 
     // A slow link delays all groups alike, so only a receiver can name its sender.
@@ -96,19 +101,38 @@ pub(crate) fn find(run_state: &RunState, votes: &Votes, groups: &GroupSet) -> Ve
         let explained = delays.iter().find(of_group).map_or(Duration::ZERO, |it| it.alone);
         delays.extend(lag.checked_sub(explained).map(|it| Delay::of(host, Exchange, it)));
     }
-    delays.extend(share_out(
-        run_state,
-        groups.iter().filter_map(vote).collect(),
-        &[Disk, Standby, Exchange],
-    ));
+    let last_voter = |group| {
+        let ranks = votes.sections_of(group).map(|it| &it.times.last_voter);
+        Some((group, ranks.max_by_key(|it| it.1.until_end_of(Standby))?))
+    };
+    let (voters, after) =
+        (Vec::from_iter(groups.iter().filter_map(last_voter)), [Disk, Standby, Exchange]);
+    let usual = &medians(&Vec::from_iter(voters.iter().map(|(_, it)| &it.1)), &after);
+    let arrivals = voters.into_iter().map(|(group, (rank, times))| Arrival {
+        at: times.until_end_of(Standby),
+        slot: slot(group, *rank),
+        times,
+        usual,
+    });
+    delays.extend(share_out(run_state, arrivals.collect(), &after));
     delays
+}
+
+fn medians(times: &[&StepTimes], phases: &[StepPhase]) -> StepTimes {
+    let usual = |&phase| (phase, median(times.iter().map(|it| it.get(phase))).unwrap_or_default());
+    phases.iter().map(usual).collect()
+}
+
+/// What the median disk has taken, of those that have synced a part of the sum.
+pub(super) fn usual_sync(votes: &Votes) -> Option<Duration> {
+    let syncs = votes.sections().map(|it| it.times.mean.get(StepPhase::Sync));
+    median(syncs.filter(|it| !it.is_zero()))
 }
 
 /// Only some hosts of a lane may store a part of the sum, and some a larger one. So a wait for a disk is its
 /// machine's only beyond twice what the disks that write usually take.
-pub(super) fn excuse_usual_syncs(votes: &Votes, delays: &mut [Delay]) {
-    let syncs = votes.sections().map(|it| it.times.mean.get(StepPhase::Sync));
-    let usual = median(syncs.filter(|it| !it.is_zero())).map_or(Duration::MAX, |it| it * 2);
+pub(super) fn excuse_usual_syncs(usual: Option<Duration>, delays: &mut [Delay]) {
+    let usual = usual.map_or(Duration::MAX, |it| it * 2);
     for it in delays.iter_mut().filter(|it| matches!(it.phase, StepPhase::Disk | StepPhase::Sync)) {
         it.of_machine = it.of_machine.saturating_sub(usual);
     }
@@ -116,13 +140,10 @@ pub(super) fn excuse_usual_syncs(votes: &Votes, delays: &mut [Delay]) {
 
 /// Divides the time from the median arrival to the last. One of `phases` explains each arrival.
 fn share_out(run_state: &RunState, mut arrivals: Vec<Arrival>, phases: &[StepPhase]) -> Vec<Delay> {
-    let usual =
-        |&phase| (phase, median(arrivals.iter().map(|it| it.times.get(phase))).unwrap_or_default());
-    let usual = StepTimes::from_iter(phases.iter().map(usual));
     arrivals.sort_unstable_by_key(|it| (it.at, it.slot));
     let Some(middle) = median(arrivals.iter().map(|it| it.at)) else { return Vec::new() };
     let (mut cost, mut previous_at) = (Duration::ZERO, middle);
-    let delay = |(nth, &Arrival { at, slot, times }): (usize, &Arrival)| {
+    let delay = |(nth, &Arrival { at, slot, times, usual }): (usize, &Arrival)| {
         let (gap, awaited) = (at.saturating_sub(previous_at), arrivals.len() - nth);
         (cost, previous_at) = (cost + gap / awaited as u32, at.max(previous_at));
         let excess = |&phase: &_| times.get(phase).saturating_sub(usual.get(phase));
@@ -146,8 +167,44 @@ fn share_out(run_state: &RunState, mut arrivals: Vec<Arrival>, phases: &[StepPha
 
 #[cfg(test)]
 mod tests {
+    use spareline_protocol::{Digest, Vote};
+
     use super::*;
     use crate::leader::testing::{Cluster, ms};
+
+    /// The first rank of each group has most to do, and still has when the last one of g1 is slow.
+    #[test]
+    fn the_delay_of_an_uneven_pipeline_is_that_of_the_stage_which_is_slower_than_its_peers() {
+        use StepPhase::{Collectives, Pass};
+        let (cluster, slow) = (Cluster::new(), "g1r2".parse().unwrap());
+        let run_state = &cluster.run_state;
+        let mut votes = Votes::new(run_state);
+        for slot in run_state.spec().slots() {
+            let pass = if slot.rank == Rank(0) { 800 } else { 400 } + 200 * u64::from(slot == slow);
+            let whole = if slot.group == GroupId(1) { 1200 } else { 1000 };
+            let times = StepTimes::from_iter([(Pass, ms(pass)), (Collectives, ms(whole - pass))]);
+            let vote = Vote {
+                generation: run_state.generation(),
+                step: run_state.position().next(),
+                digest: Digest(0),
+                norm_squared: 0.0,
+                summary: None,
+                loss: None,
+                times,
+                waited: None,
+                stop_asked_in: None,
+                has_transferred: false,
+                is_sum_partial: false,
+            };
+            votes.record(slot, vote);
+        }
+        let delays = find(run_state, &votes, run_state.participants());
+        let blamed = delays.iter().filter(|it| !it.of_machine.is_zero());
+        assert_eq!(
+            Vec::from_iter(blamed.map(|it| (it.host, it.phase, it.of_machine))),
+            [(cluster.host("g1r2"), Pass, ms(200))]
+        );
+    }
 
     #[test]
     fn late_groups_share_the_wait_and_only_the_last_has_a_part_of_it_alone() {
@@ -155,10 +212,12 @@ mod tests {
         let cluster = Cluster::new();
         let times = [(0, 90), (0, 100), (0, 100), (60, 100), (0, 200)]
             .map(|(load, pass)| StepTimes::from_iter([(Load, ms(load)), (Pass, ms(pass))]));
+        let usual = medians(&times.each_ref(), &[Load, Pass]);
         let arrivals = (0..).map(GroupId).zip(&times).map(|(group, times)| Arrival {
             at: times.took(),
             slot: Slot { group, rank: Rank(1) },
             times,
+            usual: &usual,
         });
         let delays = share_out(&cluster.run_state, arrivals.collect(), &[Load, Pass]);
         let late = delays.iter().filter(|it| !it.cost.is_zero());

@@ -65,13 +65,15 @@ impl StepTimings {
         let votes = cx.hosts.take_former_votes();
         let (ended, votes) = self.unread.take().zip(votes)?;
         cx.hosts.timing.changes.note_votes(&votes);
+        let sync = delays::usual_sync(&votes);
+        sync.into_iter().for_each(|it| cx.hosts.timing.syncs.push(it));
         let (groups, unevenness) = std::mem::take(&mut cx.hosts.timing.busiest);
         let (view, mut summary) = (cx.view(), StepSummary::of(&ended, &votes));
         let delays = (ended.is_fair && !groups.is_empty()).then(|| {
             let disk = |&(host, time)| Delay::of(host, StepPhase::Sync, time);
             let mut delays = find_delays(view.run_state, &votes, &groups);
             delays.extend(ended.disks.iter().map(disk));
-            delays::excuse_usual_syncs(&votes, &mut delays);
+            delays::excuse_usual_syncs(sync, &mut delays);
             Delays { groups, unevenness, took: summary.took, delays }
         });
         if let Some(Delays { delays, .. }) = delays.as_ref().filter(|it| it.unevenness.is_zero()) {

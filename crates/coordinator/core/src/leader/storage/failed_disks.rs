@@ -23,12 +23,14 @@ const RETRY_GAP_MAX: Duration = Duration::from_secs(8);
 const RETRY_GAP_MAX_WHILE_WRITING: Duration = Duration::from_secs(300);
 /// While commits go on, a disk loses its stripe only once it has failed for this long.
 pub(super) const FAILURE_LASTS_AFTER: Duration = Duration::from_secs(10);
-/// While commits go on, stripes move at most this often, since each move redoes an exchange.
+/// While commits go on, stripes move at most this often, since the groups connect again for each move.
 const MOVE_GAP: Duration = Duration::from_secs(60);
 
 /// What a round that could commit does about its sum.
 pub(crate) enum SumVerdict {
     Commit,
+    /// The next step's stripes avoid these disks.
+    CommitAndMove(FailedDisks),
     Wait,
     Redo(Box<Entry>),
 }
@@ -157,7 +159,7 @@ impl DiskFailures {
                 return SumVerdict::Commit;
             }
             self.next_move_at = now + MOVE_GAP;
-            return redo(failed, None);
+            return SumVerdict::CommitAndMove(failed);
         }
 
         self.next_move_at = now + MOVE_GAP;

@@ -113,9 +113,9 @@ impl SumWrites {
                     _ if is_out_of_time => view.now + view.timeouts().sum_write,
                     // The disk has only now got to this file, which gets as long as any other.
                     (_, Some(it)) if it.file == file => {
-                        view.now + view.timeouts().sum_write + Timeouts::FIRST_COPY_WAIT
+                        view.now + view.timeouts().sum_write + first_copy_wait(view)
                     }
-                    _ => view.now + Timeouts::FIRST_COPY_WAIT,
+                    _ => view.now + first_copy_wait(view),
                 };
                 let late = LateFile { file, awaited_until, has_progressed: false };
                 let is_aborted = |_: &_, it: &mut LateFile| it.file.generation != file.generation;
@@ -308,6 +308,11 @@ impl SumWrites {
         let pending = self.scripts.first_key_value().and_then(|_| self.pending(view));
         self.scripts.extract_if(.., |_, step| Some(*step) != pending).collect()
     }
+}
+
+/// What disks take in every step is no delay.
+fn first_copy_wait(view: View) -> Duration {
+    Timeouts::FIRST_COPY_WAIT + view.timing().syncs.smallest().min(view.timing().step.get())
 }
 
 /// A host that is still writing this long after it had the sum has said so.

@@ -210,10 +210,12 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
             Evidence::Overdue { phase: HostPhase::Compute, .. }
         )
     };
-    // The next commit ends a handover, and only the verdict from that time then shows it.
+    // The next commit ends a handover. A new leader then has only the verdict from that time.
     let is_relieved = |host| {
         let record = assignments.host(host);
+        let silent_since = view.heard_at(host).saturating_sub(view.activity(host).elapsed);
         owed::is_handed_to_other(view, host)
+            || view.session(host).relieved_at > silent_since
             || record.blamed == Some(Cause::Hung)
                 && matches!(record.evidence, Evidence::Overdue { phase: HostPhase::UserCode, limit, .. }
                     if limit <= view.timeouts().late_max)
