@@ -220,6 +220,8 @@ impl RunSpec {
     const SLOTS_WITHOUT_RELAYS_MAX: usize = 128;
     /// Above this many slots, heartbeats are rarer.
     const SMALL_RUN_SLOTS_MAX: usize = 1024;
+    /// No relay speaks for several groups, so each costs the leader a message in both directions.
+    const SMALL_RUN_GROUPS_MAX: usize = 256;
     const SLOTS_MAX: u64 = 1 << 20;
 
     /// The updates that the model had had at step 0.
@@ -347,9 +349,11 @@ impl RunSpec {
         self.initial_groups() as usize * self.hosts_per_group as usize
     }
 
-    /// Whether the run has so many hosts that their heartbeats are rarer.
+    /// Whether the run has so many hosts or groups that their heartbeats are rarer.
     pub fn is_large(&self) -> bool {
-        self.initial_slot_count() > Self::SMALL_RUN_SLOTS_MAX
+        let slots = self.initial_slot_count();
+        slots > Self::SMALL_RUN_SLOTS_MAX
+            || slots > Self::SMALL_RUN_GROUPS_MAX * self.hosts_per_group as usize
     }
 
     /// Every group, in ascending order.
