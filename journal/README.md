@@ -80,6 +80,7 @@ To see where a step's time goes, read [the third table](the-third-table.md). To 
 | [A hung data loader](a-hung-data-loader.md) | The other groups go on, and the host keeps its batch. |
 | [How long to wait for a host](how-long-to-wait.md) | Quick eviction against false eviction. |
 | [Slow machines are remembered](slow-machines.md) | An eviction for slowness must gain something, and leave room for a real fault. |
+| [Waiting for a silent worker](waiting-for-a-silent-worker.md) | The leader waits for as long as would have cost least over the latest silences. |
 | [The rule of cost](the-rule-of-cost.md) | A late group or a slow machine is kept until waiting has cost as much as replacing it. |
 | [Ranks that share a machine are placed as one host](machine-blocks.md) | One more level of placement, without a second set of rules. |
 | [Hosts outside the roster pull committed sums](followers-pull-sums.md) | Why one fault moves one slice. |

@@ -114,7 +114,7 @@ fn broken_links(view: View) -> (HostPairs, HostPairs) {
             let is_needed = activity.waits_for == Some(Blocker::Collective)
                 && view.group(peer) == view.group(host)
                 && silence > view.start_up_allowance().max(view.heartbeat_timeout * 2)
-                && silence > view.time_to_recover(peer, silence);
+                && !may_come_back(view, peer, silence);
             if is_needed { &mut needed } else { &mut known }.extend([(host, peer), (peer, host)]);
         }
         if let Some(TroubleKind::GroupUnreachable { peers }) = view.trouble(host) {
@@ -139,8 +139,7 @@ fn broken_links(view: View) -> (HostPairs, HostPairs) {
             let may_recover = |peer| {
                 let process = view.run_state.assignments().host(peer).peer.incarnation;
                 unanswered.iter().find(|it| it.0 == process).is_some_and(|&(_, silence)| {
-                    let silence = silence_of_link(view, peer, silence);
-                    silence < view.time_to_recover(peer, silence)
+                    may_come_back(view, peer, silence_of_link(view, peer, silence))
                 })
             };
             for peer in peers.iter().filter_map(find) {
@@ -154,6 +153,13 @@ fn broken_links(view: View) -> (HostPairs, HostPairs) {
         }
     }
     (needed, known)
+}
+
+/// Whether a link that has been mute for this long is still waited for. A redo would cost as much as an
+/// eviction, so the wait ends well before the first.
+fn may_come_back(view: View, peer: HostId, silence: Duration) -> bool {
+    let most = view.timeouts().reduce / 2 * u32::from(view.timing().redos == 0);
+    silence < view.time_to_recover(peer, silence).min(most).max(view.heartbeat_timeout)
 }
 
 /// A peer that the leader did not hear either was away, which says nothing about a link.
