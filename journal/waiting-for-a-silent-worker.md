@@ -1,0 +1,71 @@
+# Waiting for a silent worker
+
+2027-01-10
+
+**The problem.** At [192 groups](the-third-table.md#192-groups) the leader evicted nine workers that nobody had touched: six for 0.7 s of silence, one for a late abort and two for broken links. That took the share from 89% to 74%.
+[The rule of cost](the-rule-of-cost.md) already waited seconds for a late worker. But silence, aborts and links kept their fixed limits, and a machine that stalls shows all three.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Raise the heartbeat timeout with the price | Not built. That timeout is the unit of dozens of other limits, and of the hosts' wait for a lost leader. |
+| Always wait for the price of an eviction | Not built. Every lost machine would cost twice as much, also on a cluster that never stalls. |
+| Wait for the price, times the share of silent workers that came back | Not built. With stalls spread evenly up to twice the price, it would cost 19% more than either extreme, by calculation. |
+| **Wait for as long as would have cost least over the latest 32 silences** | Chosen. "Evict at once" and "wait for every stall seen" are both candidates, so over that history it is no worse than either. |
+
+The candidates are the old limit, the price, and 1.5 times each stall. A tie goes to the longest, so a leader without a history waits for the price. Workers that fall silent together are one silence.
+While it is waited for, a worker counts as alive. Otherwise every part of the leader would have had to learn a new state: a silent participant.
+
+A late abort, a worker that hears no leader and a mute link get the price itself, since their workers are known to be alive.
+
+## Figures
+
+`cargo run --release -p spareline-sim --example stalls` freezes a random worker 60 times, every 8 s on average, in steps of 1.5 s. A share is of the batches of the same run with no evictions. Each figure is one seed.
+
+| Stalls | Groups × ranks | Connect | Before | After | Evictions, before and after |
+|---|--:|--:|--:|--:|--:|
+| 0.4 to 1.5 s | 24 × 1 | 0.1 s | 99.6% | 100.2% | 34, 21 |
+| | 24 × 1 | 1.5 s | 77.3% | 99.6% | 40, 0 |
+| | 8 × 4 | 1.5 s | 73.7% | 100.0% | 41, 0 |
+| 0.2 to 6 s | 24 × 1 | 0.1 s | 122.0% | 122.0% | 53, 53 |
+| | 24 × 1 | 1.5 s | 87.1% | 98.0% | 57, 8 |
+| | 8 × 4 | 1.5 s | 76.3% | 96.8% | 59, 5 |
+| Pareto, from 0.4 s | 24 × 1 | 1.5 s | 83.1% | 98.1% | 40, 7 |
+| | 8 × 4 | 1.5 s | 83.3% | 98.3% | 34, 6 |
+| 1 s, or 15 s in a third | 24 × 1 | 1.5 s | 160% | 173% | 46, 23 |
+| 15 s | 24 × 1 | 1.5 s | 947% | 942% | 59, 59 |
+
+A machine that is lost afterwards is evicted after 0.3 to 1.4 s where stalls were long, as before. Where they were short it takes 3.1 to 3.6 s, and 8.5 s after stalls of up to 6 s.
+
+REAL
+
+## What failed
+
+- **A mute link got the whole price.** The round was then redone first, which restarted the pings, and a step of 16 s waited for over 30 s. That wait now ends at half of `reduce_s`.
+- **A lone group's price included its missed batches.** But a run at its quorum pauses, and misses none.
+- **A worker does not count the time for which it was frozen.** A stall and then a hang would each have got 20 s. Both now draw on one budget.
+
+## Pings grew with the square of the groups
+
+A worker whose exchange had lasted 0.7 s pinged every group of its lane, up to four times a second. At 192 groups that was every step, and 36,000 pairs of workers. It now pings its partners, which are about 25 there.
+We found this by reading, and do not know how much of that run's processor time and of its two broken links it explains.
+
+## The commit at 192 groups
+
+The third table's 320 ms are mostly not the commit. The last exchange ended 272 ms after the median one, and the median worker began its update 48 ms after that.
+
+| A development build, with steps of 1.5 s | 48 × 1 | 192 × 1 | 480 × 1 |
+|---|--:|--:|--:|
+| The leader's decisions, in cores (`spareline-leader-load --ranks 1`) | 0.01 | 0.05 | 0.08 |
+| From the last vote to the announcement, with modelled links and disks | 2.0 ms | 2.8 ms | 3.9 ms |
+| A real coordinator with simulated workers, in cores | | 0.27 | |
+
+Nothing there grows faster than the groups. The real coordinator's profile is flat, and most of it is sockets. So a run of over 256 groups now has four heartbeats a second in place of ten, as a run of over 1,024 workers already had.
+That gain is not measured: 480 simulated workers could not finish a step on the three cores that we had.
+
+## What stands in the way
+
+- Where stalls last about as long as an eviction, the run is up to 3% slower than with no evictions. An eviction that comes at the end of a wait has paid twice, and only hindsight avoids that.
+- A new leader has no history, and no prices until its first commit.
+- A stall during the exchange counts against no machine, so one that stalls only there is never swapped.
