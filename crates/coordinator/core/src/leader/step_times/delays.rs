@@ -194,6 +194,7 @@ mod tests {
                 waited: None,
                 stop_asked_in: None,
                 has_transferred: false,
+                later_sums: 0,
                 is_sum_partial: false,
             };
             votes.record(slot, vote);

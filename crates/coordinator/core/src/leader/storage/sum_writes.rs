@@ -310,9 +310,11 @@ impl SumWrites {
     }
 }
 
-/// What disks take in every step is no delay.
+/// What disks take in every step is no delay. A step that needs a second round has spent that time already.
 fn first_copy_wait(view: View) -> Duration {
-    Timeouts::FIRST_COPY_WAIT + view.timing().syncs.smallest().min(view.timing().step.get())
+    let timing = view.timing();
+    let usual = timing.syncs.smallest().min(timing.step.get());
+    Timeouts::FIRST_COPY_WAIT + usual * u32::from(timing.round_began_at == timing.step_began_at)
 }
 
 /// A host that is still writing this long after it had the sum has said so.
