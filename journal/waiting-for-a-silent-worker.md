@@ -43,6 +43,7 @@ REAL
 ## What failed
 
 - **A mute link got the whole price.** The round was then redone first, which restarted the pings, and a step of 16 s waited for over 30 s. That wait now ends at half of `reduce_s`.
+- **Machines that fell silent together were evicted one by one**, since each eviction raised the price of the next. The first now ends the wait for all.
 - **A lone group's price included its missed batches.** But a run at its quorum pauses, and misses none.
 - **A worker does not count the time for which it was frozen.** A stall and then a hang would each have got 20 s. Both now draw on one budget.
 

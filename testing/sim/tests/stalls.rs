@@ -56,6 +56,18 @@ fn a_process_that_has_died_is_not_waited_for() {
 }
 
 #[test]
+fn an_eviction_ends_the_wait_for_other_silent_hosts() {
+    let mut world = cluster(1);
+    for slot in ["g1r0", "g2r0"] {
+        world.inflict(Fault::Pause(holder(&world, slot)), FOR_GOOD);
+        assert_eq!(world.run_for(ms(1000)), Ok(()));
+    }
+    assert!(is_evicted_within(&mut world, ms(3000)));
+    assert_eq!(world.run_for(ms(200)), Ok(()));
+    assert_eq!(world.run_state().unwrap().participants().len(), 6);
+}
+
+#[test]
 fn the_leader_learns_whether_silent_hosts_come_back() {
     let mut world = cluster(1);
     for (slot, is_first) in [("g1r0", true), ("g2r0", false)] {

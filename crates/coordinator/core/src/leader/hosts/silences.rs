@@ -96,6 +96,11 @@ impl Silences {
         self.in_step.1
     }
 
+    /// Whether the step still waits for a host that was silent already at this time.
+    pub fn began_before(&self, at: Now) -> bool {
+        self.recent.iter().any(|it| it.is_awaited && it.since < at)
+    }
+
     /// The best wait from `least` to `most`, if an eviction has this price.
     pub fn best_wait(&self, least: Duration, most: Duration, price: Duration) -> Duration {
         let length = |it: &Silence| match it.is_loss || !it.hosts.is_empty() {

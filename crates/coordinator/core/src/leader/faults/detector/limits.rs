@@ -185,11 +185,14 @@ pub fn least_silence(view: View) -> Duration {
 
 /// How long a silent participant is waited for. `hosts/silences.rs` has the rule.
 pub fn patience_with_silence(view: View) -> Duration {
-    // Once a collective has broken, the groups must connect again in any case.
+    // Once a collective has broken or the round has changed, the groups connect again in any case.
     let has_failed =
         |(_, host)| view.trouble(host) == Some(&TroubleKind::Failed) || has_given_up(view, host);
     let (timing, group) = (view.timing(), view.run_state.participants().iter().next());
-    match group.filter(|_| !view.is_paused() && !view.working_speakers().any(has_failed)) {
+    let has_changed = timing.round_began_at > timing.step_began_at
+        && timing.silences.began_before(timing.round_began_at);
+    let is_paid = has_changed || view.working_speakers().any(has_failed);
+    match group.filter(|_| !view.is_paused() && !is_paid) {
         Some(group) => {
             // A run that must pause for the group goes on with it, and misses none of its batches.
             let absent = usize::from(view.run_state.participants().len() > view.quorum());
