@@ -310,11 +310,13 @@ impl SumWrites {
     }
 }
 
-/// What disks take in every step is no delay. A step that needs a second round has spent that time already.
+/// Disks that would miss the deadline in every step get their usual time on top, which is no delay. A step that
+/// needs a second round has spent that time already.
 fn first_copy_wait(view: View) -> Duration {
     let timing = view.timing();
     let usual = timing.syncs.smallest().min(timing.step.get());
-    Timeouts::FIRST_COPY_WAIT + usual * u32::from(timing.round_began_at == timing.step_began_at)
+    let is_due = usual > Timeouts::FIRST_COPY_WAIT && timing.round_began_at == timing.step_began_at;
+    Timeouts::FIRST_COPY_WAIT + usual * u32::from(is_due)
 }
 
 /// A host that is still writing this long after it had the sum has said so.
