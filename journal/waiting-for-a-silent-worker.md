@@ -38,8 +38,6 @@ A late abort, a worker that hears no leader and a mute link get the price itself
 
 A machine that is lost afterwards is evicted after 0.3 to 1.4 s where stalls were long, as before. Where they were short it takes 3.1 to 3.6 s, and 8.5 s after stalls of up to 6 s.
 
-REAL
-
 ## What failed
 
 - **A mute link got the whole price.** The round was then redone first, which restarted the pings, and a step of 16 s waited for over 30 s. That wait now ends at half of `reduce_s`.
