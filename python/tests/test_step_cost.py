@@ -88,3 +88,12 @@ def test_a_gradient_that_is_replaced_after_its_last_comparison_is_read_again(dev
     hashes, (squares, _) = inspection.finish(offers())
     assert hashes.tolist() == [fingerprint(cut, 0, *offers(), device)] != [marks.sum()]
     assert float(squares) == pytest.approx(3 + 5 * 4)
+
+
+def test_a_script_can_use_a_copy_of_the_optimizers_state():
+    model = nn.Linear(2, 1)
+    run = spareline.Run(model, optimizer := torch.optim.Adam(model.parameters()))
+    for batch in run.batches(lambda _: torch.ones(2), steps=2):
+        model(batch).backward()
+        run.step()
+    assert optimizer.state.copy()[model.bias]["step"] == 2

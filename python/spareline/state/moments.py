@@ -26,7 +26,8 @@ class _Watched(defaultdict[Tensor, Any]):
     """An optimizer's `state`, which notes the first use that Spareline has not asked for."""
 
     is_exposed = False
-    on_exposure: Callable[[], object]
+    #: A copy has none of its own.
+    on_exposure: Callable[[], object] = bool
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy or a file has PyTorch's own type."""
