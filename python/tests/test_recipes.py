@@ -14,7 +14,7 @@ from torch import nn
 from torch.nn.utils import clip_grad_norm_
 
 import spareline
-from cluster import Cluster
+from cluster import PATIENCE_S, Cluster
 from spareline.checks.rows import Rows
 from trainer_faults import stopping_after, use_stub
 
@@ -208,12 +208,11 @@ run.train(train_step, lambda _: torch.randn(2), steps=1_000_000)
 """
 
 
-@pytest.mark.parametrize("row", ["batch_group", "batch_id.group"])
-def test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill(cluster: Cluster, row: str):
+def test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill(cluster: Cluster):
     def steps() -> list:
         return [json.loads(it) for it in noted.read_text().split("\n")[:-1]]
 
-    (script := cluster.out / "train.py").write_text(QUEUE.replace("batch_group", row))
+    (script := cluster.out / "train.py").write_text(QUEUE)
     options = "--groups 2 --min-groups 1 --spares 1 --coordinators 1 --set global_batch=constant"
     cluster.launch(options, script, noted := cluster.out / "steps")
     cluster.train(groups=2)
@@ -232,24 +231,22 @@ def test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill(cluster: Clu
         "row = run.batch_id.group; rows[row, :] += 1; run.step(stats=dict(keys=rows))",
     ],
 )
-def test_a_row_by_the_batchs_id_is_its_own_after_a_resize(source: str):
-    def apart(resized_groups: int | None, **stats: list[int]) -> dict[str, list[int]]:
+def test_a_row_by_the_batchs_id_is_refused_once_two_batches_may_share_it(source: str):
+    def check(resized_groups: int | None, batch_group: int, **stats: list[int]) -> None:
         batch_id = spareline.BatchId(1, 7, 0, 2, 1, 0, resized_groups=resized_groups)
         tensors = {name: torch.tensor(it) for name, it in stats.items()}
-        moved = Rows(ast.walk(ast.parse(source)), lambda _: True).apart(
-            tensors, batch_id, own_row=2
-        )
-        return {name: it.tolist() for name, it in moved.items()}
+        Rows(ast.walk(ast.parse(source)), lambda _: True).check(tensors, batch_id, batch_group)
 
-    assert apart(None, keys=[0, 5, 0]) == {"keys": [0, 5, 0]}
-    assert apart(3, keys=[0, 5, 0], loads=[1, 1, 0]) == {"keys": [0, 0, 5], "loads": [1, 1, 0]}
-    for unclear in {"keys": [0, 5]}, {"other": [0, 5, 0]}:
-        with pytest.raises(spareline.BadInputError, match=r"use run\.batch_group"):
-            apart(3, **unclear)
+    check(None, 1, keys=[0, 5, 0])
+    check(3, 2, keys=[1, 1, 0], loads=[0, 5, 0])
+    for step in (3, 2), (1, 0), (None, 2):
+        for stats in {"keys": [0, 5, 0]}, {"keys": [0, 5]}, {"other": [0, 5, 0]}:
+            with pytest.raises(spareline.BadInputError, match=r"use run\.batch_group"):
+                check(*step, **stats)
 
 
 @pytest.mark.parametrize("use", ["logged", "queued", "looked up"])
-def test_only_a_row_that_trains_as_a_queue_is_moved(stub, monkeypatch, use: str):
+def test_a_shared_row_is_refused_only_if_training_reads_it(stub, monkeypatch, use: str):
     def logged(commit) -> None:
         print(commit.stats["rows"])
         model.table.add_(commit.stats["other"])
@@ -266,21 +263,21 @@ def test_only_a_row_that_trains_as_a_queue_is_moved(stub, monkeypatch, use: str)
         fill(batch * model.table[run.batch_id.group])
 
     def after_growing(self, stats, batch_id, _):
-        seen.append(apart(self, stats, replace(batch_id, resized_groups=3), 2))
-        return stats
+        seen.append(stats)
+        check(self, stats, replace(batch_id, resized_groups=3), 2)
 
-    apart, seen = Rows.apart, []
-    monkeypatch.setattr(Rows, "apart", after_growing)
+    check, seen = Rows.check, []
+    monkeypatch.setattr(Rows, "check", after_growing)
     (model := nn.Linear(1, 1)).register_buffer("table", torch.ones(4))
     on_step = logged if use == "logged" else queued
     run = spareline.Run(model, torch.optim.SGD(model.parameters()), on_step=on_step)
-    if use == "looked up":
-        with pytest.raises(spareline.BadInputError, match="the statistic 'rows'"):
-            run.train(look_up, lambda _: torch.randn(1), steps=2)
+    step = look_up if use == "looked up" else fill
+    if use == "logged":
+        run.train(step, lambda _: torch.randn(1), steps=2)
+        assert seen
     else:
-        run.train(fill, lambda _: torch.randn(1), steps=2)
-        rows = {name: int(it.argmax()) for name, it in seen[-1].items()}
-        assert rows == {"rows": 2 * (use == "queued"), "other": 0}
+        with pytest.raises(spareline.BadInputError, match="the statistic 'rows'"):
+            run.train(step, lambda _: torch.randn(1), steps=2)
 
 
 QUEUE_WITH_EPOCHS = """
@@ -307,6 +304,18 @@ def train_step(batch):
 run = spareline.Run(model, torch.optim.SGD(model.parameters()), on_step=after_update)
 run.train(train_step, torch.utils.data.DataLoader(range(60), 1), epochs=1)
 """
+
+
+def test_a_row_that_batches_which_are_made_up_would_share_halts_the_run(cluster: Cluster):
+    source = QUEUE_WITH_EPOCHS.replace("rows[row : row + 1]", "rows[run.batch_id.group]")
+    source = source.replace("run.batch_group", "run.batch_id.group").replace(
+        "(commit):", "(commit):\n    model.weight.data.add_(commit.stats['rows'].sum())"
+    )
+    (script := cluster.out / "train.py").write_text(source)
+    cluster.launch("--groups 2 --min-groups 1 --coordinators 1", script, cluster.out)
+    assert cluster.launcher.wait(PATIENCE_S) != 0 and "use run.batch_group" in cluster.output()
+    steps = [json.loads(it) for it in (cluster.out / "steps").read_text().splitlines()]
+    assert max(max(rows) for _, rows in steps) == 1
 
 
 def test_batches_that_are_made_up_have_rows_of_their_own(cluster: Cluster):
