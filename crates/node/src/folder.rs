@@ -15,7 +15,9 @@ use rustix::{
 };
 use spareline_protocol::Refusal;
 
-use crate::{durable, own_folder, ownership::PROBE_PREFIX, private_folder, write_atomically};
+use crate::{
+    check_mounted, durable, own_folder, ownership::PROBE_PREFIX, private_folder, write_atomically,
+};
 
 const LOCK: &str = "spareline.lock";
 /// The owner is recorded in the name of an empty file, so a torn write cannot corrupt it.
@@ -48,8 +50,8 @@ pub struct Folder {
 impl Folder {
     /// Creates the folder if need be, closes it to other users, and locks it.
     ///
-    /// Refuses one that is in use, belongs to another user or role, or holds files that are not
-    /// ours.
+    /// Refuses one that is in use, belongs to another user or role, holds files that are not ours, or
+    /// lacks its volume.
     pub fn open(path: &Path, owner: Owner) -> Result<Self, Refusal> {
         let unusable = |error: io::Error| {
             Refusal::new(
@@ -57,6 +59,7 @@ impl Folder {
                 "pass a folder that this user may write to as --dir",
             )
         };
+        check_mounted(path)?;
         let absolute = own_folder(path)?;
         if is_foreign(&absolute).map_err(unusable)? {
             return Err(Refusal::new(

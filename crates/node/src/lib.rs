@@ -15,6 +15,7 @@ mod history;
 pub mod hooks;
 mod launch_time;
 pub mod local;
+mod mounts;
 mod ownership;
 mod reports;
 mod signals;
@@ -26,6 +27,7 @@ pub use folder::{Folder, Owner};
 pub use history::{Event, HISTORY_LIMIT, History, ShardCopies, unix_seconds};
 pub use hooks::{Hooks, Moment, Switches};
 pub use launch_time::{launch_time, launcher_age, process_age, start_time};
+pub use mounts::check_mounted;
 pub use ownership::{
     StoreFolder, check_not_public, check_path, check_script, check_shared_folder, claim_file,
     existing_path, make_folder, own_folder, pinned_folder, private_folder, read_checked,

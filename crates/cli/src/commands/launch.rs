@@ -363,6 +363,7 @@ impl Args {
     fn script(&self, coordinators: Vec<String>, status: &Status) -> anyhow::Result<Script> {
         let dir = path::absolute(&self.dir)?;
         let device = |it: &Path| it.metadata().map(|it| it.dev());
+        spareline_node::check_mounted(&dir)?;
         spareline_node::own_folder(&dir)?;
         let mut folders = record_folders(&self.record()?)?;
         if device(&folders[0])? != device(&dir)? {
