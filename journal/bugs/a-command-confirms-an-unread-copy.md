@@ -13,4 +13,7 @@ The disks keep theirs meanwhile. Two failed reads label the copy, and it is uplo
 
 **Cost.** Such a command reads a checkpoint once, within `store_mbit`. A stop's uploads go first, and others wait.
 
-**What stays.** An upload that has just ended is trusted. A pre-emption begins no read of an older pin, and [ends any read in time](9c8-readback-1-a-read-outlasts-the-notice.md). A new leader does not go on with a pin's read. A launcher that has to look for itself compares sizes, because every machine would read the whole checkpoint.
+**What stays.** An upload that has just ended is trusted. A pre-emption begins no read of an older pin, and [ends any read in time](9c8-readback-1-a-read-outlasts-the-notice.md). A new leader does not go on with a pin's read. A launcher that has to look for itself does not read the whole checkpoint, because every machine would.
+
+**A look now reads what has changed.** The listing that gives the sizes also gives each object's last change, so a look reads the shards that were written to after their manifest, the latest first. In a folder it goes by `ctime`, which no tool sets back.
+An object's ETag in the manifest would show the same changes, but would be wrong in every copy of the store and missing from older checkpoints. Neither shows a bit that rots beneath the store. In a copied store all shards may look changed, so the reads end after 10 s.

@@ -182,6 +182,7 @@ pub enum Job {
     /// Find out whether the checkpoint that this run began from still exists.
     FindOrigin(Origin),
     /// Find out whether the store still has this manifest, and an object for each of its shards.
+    /// Read those that have changed since the manifest was written.
     Confirm(Box<Manifest>),
     /// Remove the unfinished uploads between two steps, which no sweep reaches yet.
     ClearTorn {

@@ -100,8 +100,10 @@ fn a_pin_reads_the_store_itself_if_no_host_is_running() {
     let stopped = cluster.until("no host is left", |it| it.current && it.host_counts.live() == 0);
     let pin = format!("checkpoint pin {}", stopped.step);
     cluster.run(&pin);
+    let look = "checkpoint save --durable --sizes-only";
+    cluster.run(look);
     damage(&cluster, &stopped);
-    cluster.run("checkpoint save --durable --sizes-only");
+    assert!(String::from_utf8_lossy(&cluster.try_run(look).stderr).contains("wrong checksum"));
     assert!(String::from_utf8_lossy(&cluster.try_run(&pin).stderr).contains("is damaged"));
     assert!(
         cluster.until("it answers", |it| it.current).checkpoints.shortfall(stopped.step).is_some()

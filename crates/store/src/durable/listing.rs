@@ -3,7 +3,7 @@
 //! The listing of `LocalFileSystem` will not do. It drops each entry whose `lstat` fails, and fails as a
 //! whole on one name that is not UTF-8.
 
-use std::{fs, io};
+use std::{fs, io, os::unix::fs::MetadataExt};
 
 use object_store::{ObjectStore, path::Path};
 
@@ -12,6 +12,10 @@ pub(super) enum Listed {
     Folder,
     File {
         size_bytes: u64,
+        /// In nanoseconds on the store's clock.
+        written_at: i128,
+        /// The same for any change. Unlike `written_at`, a tool that restores a file cannot set it back.
+        changed_at: i128,
     },
     /// The name is there, and a look at it has given this error.
     Unknown(io::Error),
@@ -25,8 +29,14 @@ pub(super) async fn list_bucket<T>(
 ) -> object_store::Result<Vec<(T, Listed)>> {
     let listing = objects.list_with_delimiter(Some(folder)).await?;
     let folders = listing.common_prefixes.into_iter().map(|path| (path, Listed::Folder));
-    let files = listing.objects.into_iter();
-    let all = folders.chain(files.map(|it| (it.location, Listed::File { size_bytes: it.size })));
+    let files = listing.objects.into_iter().map(|it| {
+        let at = nanoseconds(
+            it.last_modified.timestamp(),
+            it.last_modified.timestamp_subsec_nanos().into(),
+        );
+        (it.location, Listed::File { size_bytes: it.size, written_at: at, changed_at: at })
+    });
+    let all = folders.chain(files);
     Ok(all.filter_map(|(path, it)| Some((parse(path.filename()?)?, it))).collect())
 }
 
@@ -45,11 +55,19 @@ pub(super) fn list_local<T>(
         let Some(name) = entry.file_name().to_str().and_then(parse) else { continue };
         let listed = match entry.path().metadata() {
             Ok(it) if it.is_dir() => Listed::Folder,
-            Ok(it) => Listed::File { size_bytes: it.len() },
+            Ok(it) => Listed::File {
+                size_bytes: it.len(),
+                written_at: nanoseconds(it.mtime(), it.mtime_nsec()),
+                changed_at: nanoseconds(it.ctime(), it.ctime_nsec()),
+            },
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
             Err(error) => Listed::Unknown(error),
         };
         found.push((name, listed));
     }
     Ok(found)
+}
+
+fn nanoseconds(seconds: i64, rest: i64) -> i128 {
+    i128::from(seconds) * 1_000_000_000 + i128::from(rest)
 }

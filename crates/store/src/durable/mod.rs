@@ -11,6 +11,7 @@
 
 mod bucket;
 mod clients;
+mod confirm;
 mod key_file;
 mod listing;
 pub mod manifest;

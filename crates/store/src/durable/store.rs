@@ -1,13 +1,6 @@
 //! Uploading, downloading, publishing and removing checkpoints.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs::File,
-    io,
-    ops::Range,
-    os::unix::fs::MetadataExt,
-    sync::Arc,
-};
+use std::{collections::BTreeSet, fs::File, io, ops::Range, os::unix::fs::MetadataExt, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -29,7 +22,7 @@ use crate::{
     shard_bytes::{buffer_for, gather},
 };
 
-const MANIFEST: &str = "manifest.json";
+pub(super) const MANIFEST: &str = "manifest.json";
 /// How the name of a manifest begins once the run has saved its step again after `accept-loss`.
 const SET_ASIDE: &str = "set-aside.";
 /// The part size for a folder. A folder accepts any size, and small parts keep the rate even.
@@ -488,32 +481,6 @@ impl Store {
             .map_err(|error| unavailable(format!("cannot sync step {step}: {error}")))
     }
 
-    /// Checks that the store has this checkpoint's manifest, and all of its shards.
-    pub async fn confirm(&self, manifest: &Manifest) -> Result<(), StoreError> {
-        let Manifest { run, step, .. } = *manifest;
-        if self.manifest(run, step).await?.id() != manifest.id() {
-            return Err(StoreError::Missing(StoreError::Occupied(step).to_string()));
-        }
-        self.check_shards(manifest).await
-    }
-
-    /// Checks that the store has an object of the right size for every shard of a manifest.
-    pub async fn check_shards(&self, manifest: &Manifest) -> Result<(), StoreError> {
-        let folder = folder(manifest.run, manifest.step);
-        let found = BTreeMap::from_iter(self.list(&folder, |name| Some(name.to_owned())).await?);
-        for shard in &manifest.shards {
-            let path = object(manifest.run, shard);
-            match found.get(&manifest::object_name(shard)) {
-                Some(&Listed::File { size_bytes }) if size_bytes == shard.size_bytes => {}
-                Some(Listed::Unknown(error)) => {
-                    return Err(unavailable(format!("cannot read {path}: {error}")));
-                }
-                _ => return Err(StoreError::Missing(format!("the store lacks {path}"))),
-            }
-        }
-        Ok(())
-    }
-
     /// Removes unfinished uploads and `retired` checkpoints, among the steps before the last of
     /// `keep`.
     ///
@@ -624,7 +591,7 @@ pub(super) fn folder(run: RunId, step: Step) -> Path {
     Path::from(format!("{run}/step-{:012}", step.0))
 }
 
-fn object(run: RunId, shard: &Shard) -> Path {
+pub(super) fn object(run: RunId, shard: &Shard) -> Path {
     folder(run, shard.id.step).join(manifest::object_name(shard))
 }
 

@@ -12,7 +12,7 @@ use spareline_protocol::{LogId, Manifest, Origin, RunRecord, Step};
 use spareline_store::{RateLimit, RunIndex, Store, StoreError, read_origin};
 use tempfile::tempdir;
 
-use crate::{RUN, manifest, shard};
+use crate::{RUN, manifest, record, shard};
 
 /// What the checkpoint manager relies on, of either kind of store.
 pub async fn exercise(store: &Store) {
@@ -407,4 +407,26 @@ async fn torn_uploads_are_cleared_without_a_newer_checkpoint_and_nothing_else_is
         assert_eq!(store.has(RUN, shard).await.unwrap(), shard.id.step != Step(2));
     }
     assert!(!staged.exists());
+}
+
+#[tokio::test]
+async fn a_look_reads_a_shard_that_was_overwritten_after_its_upload_whatever_its_time_says() {
+    let dir = tempdir().unwrap();
+    let store = Store::open(&dir.path().display().to_string()).unwrap();
+    store.write_record(&record()).await.unwrap();
+    let (shard, snapshot) = shard(3, 1000);
+    let ranges = ranges_of(snapshot.bytes.clone());
+    store.upload(RUN, &shard, ranges, &RateLimit::unlimited()).await.unwrap();
+    let folder = dir.path().join(format!("{RUN}/step-000000000003"));
+    let path = fs::read_dir(folder).unwrap().next().unwrap().unwrap().path();
+    let uploaded_at = path.metadata().unwrap().modified().unwrap();
+    store.publish(&manifest(shard), &[], None).await.unwrap();
+    // A file system's clock may tick only every 10 ms.
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    for (bytes, is_sound) in [(&[7; 1000][..], false), (&snapshot.bytes, true)] {
+        fs::write(&path, bytes).unwrap();
+        fs::File::open(&path).unwrap().set_modified(uploaded_at).unwrap();
+        let found = store.confirm(&manifest(shard)).await;
+        assert!(matches!((found, is_sound), (Ok(()), true) | (Err(StoreError::Damaged(_)), false)));
+    }
 }

@@ -21,6 +21,7 @@ pub fn may_be_unchecked(before: &Status, after: &Status) -> bool {
 /// How closely a command looks at a checkpoint in the store.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Depth {
+    /// It reads only the shards that have changed since their upload.
     Sizes,
     Bytes,
 }
@@ -39,8 +40,8 @@ pub fn run_id(status: &Status) -> Option<RunId> {
     u64::from_str_radix(status.run_id.as_deref()?, 16).ok().map(RunId)
 }
 
-/// The same for a launcher, which finds the store where its hosts do. It compares only sizes, because
-/// every machine has one.
+/// The same for a launcher, which finds the store where its hosts do. It does not read the whole
+/// checkpoint, because every machine has a launcher.
 pub async fn confirm_hosts_store(status: &Status) -> anyhow::Result<()> {
     look(status.checkpoints.store_location.clone(), status, Depth::Sizes).await
 }
@@ -54,7 +55,7 @@ pub async fn check_copy(
     let store = Store::open_unless_silent(location).await;
     let store = store.map_err(|why| StoreError::Unavailable(why.cause))?;
     let manifest = store.unless_silent(store.manifest(run, step)).await?;
-    store.unless_silent(store.check_shards(&manifest)).await?;
+    store.unless_silent(store.confirm(&manifest)).await?;
     for shard in manifest.shards.iter().filter(|_| depth == Depth::Bytes) {
         store.unless_silent(store.scrub(run, shard, &RateLimit::unlimited())).await?;
     }

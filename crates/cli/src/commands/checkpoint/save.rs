@@ -29,7 +29,7 @@ pub struct Args {
     /// Wait until the store has it too
     #[arg(long)]
     durable: bool,
-    /// If no host can read the store's copy, only compare its files' sizes, and do not read it here
+    /// If no host can read the store's copy, compare its files' sizes, and read only changed ones here
     #[arg(long, requires = "durable")]
     sizes_only: bool,
     /// Stop waiting after this long. The save goes on
