@@ -18,7 +18,7 @@ use spareline_consensus::{Image, Snapshot, Write};
 use spareline_node::{Hooks, write_atomically};
 use spareline_protocol::{LogId, Refusal, RunId, RunSpec};
 
-use crate::redo::{self, Position, Redo};
+use crate::redo::{self, Missing, Position, Redo};
 
 /// The version of the file's format. Raise it with every change to the encoding of this file, of an
 /// entry or of the run state.
@@ -119,11 +119,21 @@ fn apply_one(transaction: &redb::WriteTransaction, write: &Write) -> Result<(), 
     Ok(())
 }
 
-/// Repeats the writes that only the redo file has.
+/// Repeats the writes that only the redo file has. If that file is lost, the log is marked as incomplete,
+/// so that the gate counts the disk as known to be bad until it has caught up.
 fn catch_up(database: &Database, folder: &Path) -> Result<(), redb::Error> {
     let Some(last) = read_single(&database.begin_read()?, POSITION)? else { return Ok(()) };
-    let (writes, last) = redo::missing(folder, last)?;
-    if writes.is_empty() { Ok(()) } else { apply(database, &writes, last) }
+    let Some(Missing { mut writes, last, may_be_more }) = redo::missing(folder, last)? else {
+        return Ok(());
+    };
+    if may_be_more {
+        tracing::warn!("{} is missing or cut short, so the log may lack its end", redo::FILE);
+        let saved = read_single(&database.begin_read()?, STATE)?.unwrap_or_default();
+        let mut state = writes.last().map_or(saved, |it| it.state);
+        state.provenance.is_complete = false;
+        writes.push(Write { state, ..Write::default() });
+    }
+    apply(database, &writes, last)
 }
 
 fn write_snapshot(
@@ -507,6 +517,27 @@ mod tests {
     }
 
     #[test]
+    fn a_log_is_incomplete_without_its_redo_file_unless_it_was_closed() {
+        let [temp, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (mut disk, Image { mut state, .. }) = fill(temp.path());
+        state.provenance.is_complete = true;
+        disk.persist(Write { state, ..Write::default() }).unwrap();
+        disk.redo.flush().unwrap();
+        let is_complete_with = |redo: Option<&[u8]>| {
+            fs::copy(temp.path().join(FILE), copy.path().join(FILE)).unwrap();
+            redo.inspect(|it| fs::write(copy.path().join(redo::FILE), it).unwrap());
+            let [first, second] = [(); 2].map(|()| reopen(copy.path()));
+            assert!(first == second && !first.entries.is_empty());
+            first.state.provenance.is_complete
+        };
+        let whole = fs::read(temp.path().join(redo::FILE)).unwrap();
+        let outcomes = [None, Some(&whole[..]), Some(&whole[..4096]), Some(&[])];
+        assert_eq!(outcomes.map(is_complete_with), [false, true, false, false]);
+        drop(disk);
+        assert!(is_complete_with(Some(&[])));
+    }
+
+    #[test]
     fn a_log_that_was_set_aside_can_be_put_back() {
         let temp = tempfile::tempdir().unwrap();
         let (mut disk, image) = fill(temp.path());
@@ -596,7 +627,8 @@ mod tests {
         let (disk, image) = fill(temp.path());
         let after_a_crash = fs::read(&path).unwrap();
         drop(disk);
-        fs::remove_file(temp.path().join(redo::FILE)).unwrap();
+        // The redo file must make up for nothing.
+        fs::write(temp.path().join(redo::FILE), vec![0; 1 << 20]).unwrap();
         for sound in [after_a_crash, fs::read(&path).unwrap()] {
             let is_sampled = |at: usize| at % PAGE_BYTES < 8 || at.is_multiple_of(251);
             let in_use = (HEADER_BYTES..sound.len()).filter(|&at| sound[at] != 0 && is_sampled(at));

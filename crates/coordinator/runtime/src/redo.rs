@@ -4,6 +4,9 @@
 //! goes into the *redo file*, twice over and with one sync, and another thread then puts it into the
 //! database. The next start repeats the writes that the database lacks.
 //!
+//! The database notes that the file is in use, from before its first record until a clean close. So a start
+//! notices if the file has been deleted or emptied.
+//!
 //! The file is a ring of pages. It is overwritten only where the database has caught up.
 //! `journal/one-sync-for-a-commit.md` has the other options.
 
@@ -35,20 +38,39 @@ pub struct Position {
     /// not take the records of its former future.
     series: u64,
     number: u64,
+    /// Whether later writes may be only in the file.
+    needs_file: bool,
 }
 
 impl Position {
     fn of_new_series() -> Self {
-        Self { series: rand::random(), number: 0 }
+        Self { series: rand::random(), number: 0, needs_file: false }
     }
 
     fn next(self) -> Self {
         Self { number: self.number.wrapping_add(1), ..self }
     }
+
+    fn at_rest(self) -> Self {
+        Self { needs_file: false, ..self }
+    }
 }
 
-/// The writes that follow the database's `last`, and the position of the last of those.
-pub fn missing(folder: &Path, mut last: Position) -> io::Result<(Vec<Write>, Position)> {
+/// What the database lacks.
+pub struct Missing {
+    /// The writes that follow the database's last.
+    pub writes: Vec<Write>,
+    /// The database's position once it has them.
+    pub last: Position,
+    /// Whether the file is gone or cut short, so that there may have been more.
+    pub may_be_more: bool,
+}
+
+/// What a database lacks whose position is `last`. `None` if it was closed cleanly.
+pub fn missing(folder: &Path, mut last: Position) -> io::Result<Option<Missing>> {
+    if !last.needs_file {
+        return Ok(None);
+    }
     let bytes = match fs::read(folder.join(FILE)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         bytes => bytes?,
@@ -60,7 +82,7 @@ pub fn missing(folder: &Path, mut last: Position) -> io::Result<(Vec<Write>, Pos
         writes.push(write);
         last = last.next();
     }
-    Ok((writes, last))
+    Ok(Some(Missing { writes, last: last.at_rest(), may_be_more: bytes.len() < FILE_BYTES }))
 }
 
 /// A record is the BLAKE3 of its body, the length of that, and the body. It fills whole pages.
@@ -90,7 +112,7 @@ type Thread = JoinHandle<Result<(), redb::Error>>;
 
 pub struct Redo {
     path: PathBuf,
-    /// It is opened for its first record.
+    /// It is made before the database notes that it is in use.
     file: Option<File>,
     offset: usize,
     /// That of the latest write. The first of a series goes straight to the database.
@@ -104,14 +126,16 @@ impl Redo {
     pub fn start(folder: &Path, apply: impl Apply) -> io::Result<Self> {
         let (jobs, queue) = mpsc::channel::<Job>();
         let work = move || {
+            let mut applied = None;
             while let Ok(first) = queue.recv() {
                 let jobs = [first].into_iter().chain(queue.try_iter());
                 let (writes, waiters): (Vec<_>, Vec<_>) = jobs.map(|it| (it.0, it.1)).unzip();
                 let (positions, writes): (Vec<_>, Vec<_>) = writes.into_iter().flatten().unzip();
                 positions.last().map_or(Ok(()), |&last| apply(&writes, last))?;
+                applied = positions.last().copied().or(applied);
                 waiters.into_iter().flatten().for_each(|waiter| _ = waiter.send(()));
             }
-            Ok(())
+            applied.filter(|it| it.needs_file).map_or(Ok(()), |it| apply(&[], it.at_rest()))
         };
         let thread = Some((jobs, thread::Builder::new().name("spareline-log".into()).spawn(work)?));
         let position = Position::of_new_series();
@@ -121,9 +145,14 @@ impl Redo {
     /// Returns once the write is durable.
     pub fn persist(&mut self, write: Write) -> Result<(), redb::Error> {
         self.position = self.position.next();
-        let is_for_ring = self.position.number > 1 && write.snapshot.is_none();
+        let is_for_ring = self.position.needs_file && write.snapshot.is_none();
         let record = is_for_ring.then(|| encode(self.position, &write));
-        let Some(record) = record.filter(|it| it.len() <= RECORD_BYTES_MAX) else {
+        let fitting = record.filter(|it| it.len() <= RECORD_BYTES_MAX);
+        let Some(record) = fitting else {
+            if write.snapshot.is_none() {
+                self.file()?;
+                self.position.needs_file = true;
+            }
             return self.wait_for(Some((self.position, write)));
         };
         // The second copy keeps damage from undoing the write, if this process dies just after it.
@@ -132,17 +161,22 @@ impl Redo {
             self.flush()?;
             self.offset = 0;
         }
-        let file = match &mut self.file {
-            Some(file) => file,
-            unopened => unopened.insert(open(&self.path)?),
-        };
-        file.write_all_at(&copies, self.offset as u64)?;
+        let offset = self.offset as u64;
+        let file = self.file()?;
+        file.write_all_at(&copies, offset)?;
         file.sync_data()?;
         self.offset += copies.len();
         match self.send(Job(Some((self.position, write)), None)) {
             true => Ok(()),
             false => Err(self.failure()),
         }
+    }
+
+    fn file(&mut self) -> io::Result<&File> {
+        Ok(match &mut self.file {
+            Some(file) => file,
+            unopened => unopened.insert(open(&self.path)?),
+        })
     }
 
     /// Waits until the database has every write.
@@ -208,6 +242,10 @@ mod tests {
         Write { entries: vec![entry], ..Write::default() }
     }
 
+    fn writes_after(folder: &Path, last: Position) -> Vec<Write> {
+        missing(folder, last).unwrap().unwrap().writes
+    }
+
     /// A database that stands still while its lock is held.
     type Database = Arc<Mutex<(Vec<Write>, Option<Position>)>>;
 
@@ -236,10 +274,11 @@ mod tests {
             let mut bytes = sound.clone();
             bytes[page * PAGE_BYTES + 50] ^= 1;
             fs::write(&path, bytes).unwrap();
-            assert!(missing(temp.path(), stuck.1.unwrap()).unwrap().0 == writes[1..], "{page}");
+            assert!(writes_after(temp.path(), stuck.1.unwrap()) == writes[1..], "{page}");
         }
-        let of_another_start = Position { series: !redo.position.series, number: 1 };
-        assert!(missing(temp.path(), of_another_start).unwrap().0.is_empty());
+        let of_another_start =
+            Position { series: !redo.position.series, number: 1, needs_file: true };
+        assert!(writes_after(temp.path(), of_another_start).is_empty());
     }
 
     #[test]
@@ -250,7 +289,7 @@ mod tests {
             all.push(append(index, if index % 25 == 0 { RECORD_BYTES_MAX } else { 40_000 }));
             redo.persist(all[all.len() - 1].clone()).unwrap();
             let (written, last) = database.lock().unwrap().clone();
-            assert!([written, missing(temp.path(), last.unwrap()).unwrap().0].concat() == all);
+            assert!([written, writes_after(temp.path(), last.unwrap())].concat() == all);
         }
     }
 
@@ -268,6 +307,6 @@ mod tests {
         (2..2 + fitting).for_each(|index| redo.persist(append(index, 10)).unwrap());
         drop(fail);
         assert!(redo.persist(append(2 + fitting, 10)).is_err());
-        assert_eq!(missing(temp.path(), first).unwrap().0.len() as u64, fitting);
+        assert_eq!(writes_after(temp.path(), first).len() as u64, fitting);
     }
 }
