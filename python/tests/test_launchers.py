@@ -212,10 +212,20 @@ def test_a_sharded_script_under_another_launchers_ranks_is_refused(machines: Mac
     assert "`spareline launch`, in place of torchrun" in machines.output()
 
 
-def test_keys_that_will_expire_are_refused_before_any_worker_starts(tmp_path):
-    keys = dict.fromkeys(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"], "a")
-    environment = os.environ | keys | {"AWS_ENDPOINT_URL": "http://127.0.0.1:9", "AWS_REGION": "a"}
+@pytest.mark.parametrize(
+    ("scheme", "keys", "endpoint"),
+    [
+        ("s3", "AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY AWS_SESSION_TOKEN", "AWS_ENDPOINT_URL"),
+        ("gs", "GOOGLE_BEARER_TOKEN", "GOOGLE_BASE_URL"),
+        ("az", "AZURE_STORAGE_ACCOUNT_NAME AZURE_STORAGE_TOKEN", "AZURE_STORAGE_ENDPOINT"),
+    ],
+)
+def test_keys_that_will_expire_are_refused_before_any_worker_starts(
+    tmp_path, scheme: str, keys: str, endpoint: str
+):
+    environment = os.environ | dict.fromkeys([*keys.split(), "AWS_REGION"], "a")
+    environment[endpoint], store = "http://127.0.0.1:9", f"{scheme}://bucket/run"
     (script := tmp_path / "train.py").touch()
-    command = [SPARELINE, "run", "--dir", tmp_path / "run", "--store", "s3://bucket/run", script]
+    command = [SPARELINE, "run", "--dir", tmp_path / "run", "--store", store, script]
     done = subprocess.run(command, env=environment, capture_output=True, text=True)
     assert done.returncode == 2 and "the store's keys will expire" in done.stderr

@@ -114,13 +114,25 @@ pub fn check_store(store: Option<&str>) -> Result<(), Refusal> {
 /// pre-emption would then lose all steps since.
 pub fn check_lasting_keys(store: Option<&str>) -> Result<(), Refusal> {
     let is_set = |name| env::var_os(name).is_some_and(|it| !it.is_empty());
-    let is_temporary = is_set("AWS_ACCESS_KEY_ID") && is_set("AWS_SESSION_TOKEN");
-    if is_temporary && store.is_some_and(|it| it.starts_with("s3://")) {
-        return Err(Refusal::new(
-            "the store's keys will expire: AWS_SESSION_TOKEN is set, and nothing can renew a variable",
+    let (token, hint) = match store.and_then(|it| it.split_once("://")) {
+        Some(("s3", _)) if is_set("AWS_ACCESS_KEY_ID") => (
+            "AWS_SESSION_TOKEN",
             "unset it and AWS_ACCESS_KEY_ID, and use a role, or keep the keys in a file that \
              AWS_SHARED_CREDENTIALS_FILE names",
-        ));
+        ),
+        Some(("gs", _)) => {
+            ("GOOGLE_BEARER_TOKEN", "unset it, and use a service account or its file of keys")
+        }
+        Some(("az", _)) => {
+            ("AZURE_STORAGE_TOKEN", "unset it, and use a managed identity or the account's key")
+        }
+        _ => return Ok(()),
+    };
+    if is_set(token) {
+        let cause = format!(
+            "the store's keys will expire: {token} is set, and nothing can renew a variable"
+        );
+        return Err(Refusal::new(cause, hint));
     }
     Ok(())
 }
