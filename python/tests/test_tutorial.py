@@ -36,3 +36,4 @@ def test_the_tutorial_works(cluster: Cluster):
                 printed += line
     assert len({event["id"] for event in cluster.events("restore")}) == 1
     assert (cluster.dir / "gpt.safetensors").exists()
+    assert "min_groups = 2" in (cluster.dir / "run.toml").read_text()

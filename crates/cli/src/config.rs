@@ -15,6 +15,11 @@ use spareline_store::{Store, absolute_store, check_location};
 /// The list of nodes in a folder of `spareline run`.
 pub const NODES: &str = "nodes.json";
 
+#[derive(Default, serde::Deserialize)]
+struct GivenKeys {
+    run: BTreeMap<String, serde::de::IgnoredAny>,
+}
+
 /// For an operator, who may be given a colleague's file.
 pub fn read(path: &Path) -> Result<ConfigFile, Refusal> {
     parse(path, fs::read(path))
@@ -32,10 +37,13 @@ fn parse(path: &Path, bytes: io::Result<Vec<u8>>) -> Result<ConfigFile, Refusal>
         let cause = format!("cannot read {}: {error}", path.display());
         Refusal::new(cause, "check the path given to --config")
     })?;
-    let mut file: ConfigFile = toml::from_slice(&without_former_keys(&bytes)).map_err(|error| {
+    let bytes = without_former_keys(&bytes);
+    let mut file: ConfigFile = toml::from_slice(&bytes).map_err(|error| {
         let cause = format!("in {}: {}", path.display(), error.to_string().trim_end());
         Refusal::new(cause, "docs/CONFIGURATION.md lists every key")
     })?;
+    let keys = toml::from_slice::<GivenKeys>(&bytes).unwrap_or_default();
+    file.has_min_groups = keys.run.contains_key("min_groups");
     check_addresses(&file.coordinators)?;
     if let Some(store) = file.run.as_mut().and_then(|spec| spec.store.as_mut()) {
         *store = store_of_file(store, path)?;
@@ -167,6 +175,11 @@ fn check_address(address: &str) -> Result<(), Refusal> {
             "write a host and a port, as in 10.0.0.1:7400",
         )),
     }
+}
+
+/// Whether one of these `--set KEY=VALUE` gives `min_groups`.
+pub fn sets_min_groups(pairs: &[String]) -> bool {
+    pairs.iter().any(|it| it.starts_with("min_groups="))
 }
 
 /// The spec with one key changed, as `--set KEY=VALUE` asks.

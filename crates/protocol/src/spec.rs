@@ -16,6 +16,9 @@ pub struct ConfigFile {
     pub run: Option<RunSpec>,
     /// Each coordinator's `host:port`, by name.
     pub coordinators: BTreeMap<String, String>,
+    /// Whether the file gives `min_groups`. Otherwise that follows from the number of groups.
+    #[serde(skip)]
+    pub has_min_groups: bool,
 }
 
 /// The shape and the policies of a run. The log's first entry holds it.
@@ -223,6 +226,13 @@ impl RunSpec {
     /// No relay speaks for several groups, so each costs the leader a message in both directions.
     const SMALL_RUN_GROUPS_MAX: usize = 256;
     const SLOTS_MAX: u64 = 1 << 20;
+
+    /// This spec with the `min_groups` of a run that is given none. Nobody checks a lone group's gradients
+    /// or keeps a copy of its state, so only a run that could otherwise outlast no fault may have one.
+    #[must_use]
+    pub fn with_default_min_groups(self) -> Self {
+        Self { min_groups: if self.groups > 2 { 2 } else { 1 }, ..self }
+    }
 
     /// The updates that the model had had at step 0.
     pub fn earlier_updates(&self) -> u64 {

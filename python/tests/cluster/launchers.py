@@ -26,6 +26,7 @@ class SecuredCluster(Cluster):
         """`run` has the keys of the `[run]` table."""
         described = {"groups": run["groups"], "ranks": 1, "min_groups": 1}
         (self.dir / "run.json").write_text(json.dumps(described))
+        run = {"min_groups": 1} | run
         options = [f"--store={self.dir / 'store'}", *(f"--set={k}={v}" for k, v in run.items())]
         self.launcher = self._spawn("c0", SPARELINE, "coordinator", *options)
         self.command("init")

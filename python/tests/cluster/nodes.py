@@ -39,7 +39,7 @@ class Nodes:
         self.lab, self.name, self.address, self.script = lab, name, address, script
         self.dir = lab.dir / name
         self.dir.mkdir(exist_ok=True)
-        self.run = {"name": name, "groups": 2, "hosts_per_group": 1} | run
+        self.run = {"name": name, "groups": 2, "hosts_per_group": 1, "min_groups": 1} | run
         self.store = self.run.setdefault("store", self.dir / "store") if has_store else None
         self.ports = {f"c{index}": free_port() for index in range(coordinators)}
         self.coordinators = list(self.ports)

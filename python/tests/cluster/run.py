@@ -52,6 +52,9 @@ class Cluster:
         self.launch(options, SCRIPT, self.out, *script_options.split())
 
     def launch(self, options: str, *script: object) -> None:
+        """A new run may train with one group, unless `options` say otherwise."""
+        if not (re.search("min.groups", options) or (self.dir / "run.toml").exists()):
+            options = f"--min-groups 1 {options}"
         self.make_room(count_hosts(options))
         command = [*self.prefix, SPARELINE, "run", "--dir", self.dir, *options.split(), *script]
         with open(self.out / "output", "w") as output:

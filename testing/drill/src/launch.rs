@@ -73,7 +73,8 @@ impl Launcher {
         let mut run = scenario.spec();
         run.store.get_or_insert_with(|| record.path("store").display().to_string());
         let coordinators = (0..).map(|nth| format!("c{nth}")).zip(launcher.addresses()).collect();
-        let config = toml::to_string(&ConfigFile { run_id: None, run: Some(run), coordinators })?;
+        let config = ConfigFile { run: Some(run), coordinators, ..ConfigFile::default() };
+        let config = toml::to_string(&config)?;
         record.replace("config/run.toml", config.as_bytes())?;
         record.replace("config/scenario.toml", scenario.text.as_bytes())?;
         if let Some(dir) = launcher.credentials() {

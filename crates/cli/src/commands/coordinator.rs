@@ -12,7 +12,7 @@ use spareline_protocol::{Refusal, RunSpec};
 
 use super::checkpoint::FromStore;
 use crate::{
-    config::{set, with_absolute_store},
+    config::{set, sets_min_groups, with_absolute_store},
     exit::Exit,
     options, runtime,
 };
@@ -80,7 +80,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         resized_groups: resized_groups(&node.dir),
         dir: node.dir,
         spec_in_file: file.run.clone(),
-        spec: spec.apply_to(file.run)?,
+        spec: spec.apply_to(file.run, file.has_min_groups)?,
         coordinators: file.coordinators,
         listen,
         http,
@@ -124,7 +124,7 @@ async fn run_of_others(config: &Config) -> Option<Status> {
 }
 
 impl SpecFlags {
-    fn apply_to(self, file: Option<RunSpec>) -> Result<RunSpec, Refusal> {
+    fn apply_to(self, file: Option<RunSpec>, has_min_groups: bool) -> Result<RunSpec, Refusal> {
         if file.is_none() && self == Self::default() {
             let hint = "pass --config with a [run] table, or --groups";
             return Err(Refusal::new("the run is not described", hint));
@@ -135,6 +135,9 @@ impl SpecFlags {
         spec.groups = self.groups.unwrap_or(spec.groups);
         spec.hosts_per_group = self.hosts_per_group.unwrap_or(spec.hosts_per_group);
         spec.min_groups = self.min_groups.unwrap_or(spec.min_groups);
+        if !(has_min_groups || self.min_groups.is_some() || sets_min_groups(&self.set)) {
+            spec = spec.with_default_min_groups();
+        }
         spec.store = self.store.or(spec.store);
         with_absolute_store(spec)
     }
@@ -150,6 +153,27 @@ mod tests {
             set(set(RunSpec::default(), "seed=7").unwrap(), "store=s3://bucket/run").unwrap();
         assert_eq!((spec.seed, spec.store.as_deref()), (7, Some("s3://bucket/run")));
         assert!(set(spec, "sead=7").unwrap_err().cause.contains("unknown field `sead`"));
+    }
+
+    #[test]
+    fn a_run_of_three_groups_needs_two_unless_its_file_or_a_flag_says_otherwise() {
+        let min_groups = |table: &str, flags: SpecFlags| {
+            let path = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&path, format!("[run]\nseed = {}\n{table}", u64::MAX)).unwrap();
+            let file = crate::config::read(path.path()).unwrap();
+            flags.apply_to(file.run, file.has_min_groups).unwrap().min_groups
+        };
+        let none = SpecFlags::default;
+        assert_eq!(min_groups("groups = 2", none()), 1);
+        assert_eq!(min_groups("groups = 3", none()), 2);
+        assert_eq!(min_groups("", SpecFlags { groups: Some(3), ..none() }), 2);
+        assert_eq!(min_groups("groups = 3", SpecFlags { groups: Some(1), ..none() }), 1);
+        assert_eq!(min_groups("groups = 3\nmin_groups = 1", none()), 1);
+        assert_eq!(min_groups("groups = 3", SpecFlags { min_groups: Some(1), ..none() }), 1);
+        assert_eq!(
+            min_groups("groups = 3", SpecFlags { set: vec!["min_groups=1".into()], ..none() }),
+            1
+        );
     }
 
     #[test]

@@ -107,6 +107,10 @@ impl Args {
         self.spares.or(earlier).unwrap_or(u32::from(spec.slot_count() == 1))
     }
 
+    pub(super) fn has_min_groups(&self) -> bool {
+        self.min_groups.is_some() || crate::config::sets_min_groups(&self.set)
+    }
+
     /// The flags, laid over the settings that the run had or would have by default.
     pub(super) fn spec(
         &self,

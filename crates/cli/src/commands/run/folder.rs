@@ -77,6 +77,9 @@ impl RunFolder {
         let folders = before.coordinators.keys().map(|name| path.join("nodes").join(name));
         let groups = folders.filter_map(|it| resized_groups(&it)).max();
         let mut spec = args.spec(before.run.clone().unwrap_or(fresh), groups)?;
+        if !(before.run.is_some() || args.has_min_groups()) {
+            spec = spec.with_default_min_groups();
+        }
         config::check_lasting_keys(spec.store.as_deref())?;
         match &before.run {
             Some(earlier) => {
@@ -166,6 +169,7 @@ impl RunFolder {
             run_id: self.run_id.clone(),
             run: Some(RunSpec { store, ..spec.clone() }),
             coordinators: self.coordinators.clone(),
+            has_min_groups: true,
         };
         write_atomically(&self.config(), toml::to_string(&config)?.as_bytes())?;
         let run = spareline_audit::Run {
