@@ -183,11 +183,15 @@ impl Network {
         self.0.pacer.note_reduced_bucket();
     }
 
-    /// Waits until the link's cap allows this many bytes of bulk traffic. It is for bytes that
-    /// bypass this crate, such as an upload to the object store.
-    pub async fn admit_bulk(&self, mut bytes: usize) {
+    /// Sets whether uploads share the link with gradients as equals, and no longer yield to them.
+    pub fn set_upload_late(&self, is_late: bool) {
+        self.0.pacer.set_upload_late(is_late);
+    }
+
+    /// Waits until the link allows this many bytes of an upload to the store, which bypass this crate.
+    pub async fn admit_upload(&self, mut bytes: usize) {
         while bytes > 0 {
-            bytes -= self.0.pacer.admit(Priority::Bulk, bytes).await;
+            bytes -= self.0.pacer.admit(Priority::Upload, bytes).await;
         }
     }
 

@@ -43,12 +43,13 @@ pub(crate) enum Priority {
     /// Counts against the cap, but never waits.
     Control,
     Lane,
-    /// Yields like [`Self::Bulk`] if the gaps between exchanges are long, and otherwise competes
+    /// Yields like [`Self::Upload`] if the gaps between exchanges are long, and otherwise competes
     /// like [`Self::Lane`].
     Resync,
-    /// As [`Self::Bulk`], and it also yields to a trainer that fills the link.
+    /// As [`Self::Upload`], and it also yields to a trainer that fills the link.
     Shard,
-    Bulk,
+    /// Bulk traffic, which yields to gradients. A late upload competes like [`Self::Lane`].
+    Upload,
 }
 
 pub(crate) struct Pacer {
@@ -68,6 +69,7 @@ struct Link {
     duty_cycle: DutyCycle,
     /// Until when the trainer is taken to fill the link.
     full_until: Instant,
+    is_upload_late: bool,
 }
 
 /// How the node's time divides between exchanges and the gaps between them.
@@ -150,6 +152,7 @@ impl Pacer {
             used_at: now,
             duty_cycle: DutyCycle::new(now),
             full_until: now,
+            is_upload_late: false,
         };
         Self {
             link: Mutex::new(link),
@@ -162,6 +165,10 @@ impl Pacer {
 
     pub fn set_mbit(&self, mbit: u64) {
         self.link.lock().mbit = mbit;
+    }
+
+    pub fn set_upload_late(&self, is_late: bool) {
+        self.link.lock().is_upload_late = is_late;
     }
 
     pub fn set_exchanging(&self, is_exchanging: bool) {
@@ -192,7 +199,8 @@ impl Pacer {
             Priority::Resync if self.link.lock().duty_cycle.is_waiting_futile(Instant::now()) => {
                 self.admit_lane(wanted).await
             }
-            Priority::Resync | Priority::Bulk => self.admit_bulk(wanted).await,
+            Priority::Upload if self.link.lock().is_upload_late => self.admit_lane(wanted).await,
+            Priority::Resync | Priority::Upload => self.admit_bulk(wanted).await,
             Priority::Shard => {
                 let (released, full_until) =
                     (self.bulk_released.notified(), self.link.lock().full_until);
@@ -288,7 +296,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_link_reaches_its_cap_and_saves_nothing_up_while_idle() {
         for mbit in [3, 800, 25_000] {
-            for priority in [Priority::Lane, Priority::Bulk] {
+            for priority in [Priority::Lane, Priority::Upload] {
                 let pacer = capped(mbit);
                 tokio::time::sleep(Duration::from_secs(5)).await;
                 let half = mbit as usize * 125_000 / 2;
@@ -303,7 +311,7 @@ mod tests {
     async fn bulk_yields_to_the_lane_and_both_to_control() {
         let pacer = capped(80);
         let (bulk, lane, control) = tokio::join!(
-            send(&pacer, Priority::Bulk, 10_000_000),
+            send(&pacer, Priority::Upload, 10_000_000),
             send(&pacer, Priority::Lane, 10_000_000),
             send(&pacer, Priority::Control, 1000),
         );
@@ -363,14 +371,27 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn an_upload_gets_half_of_a_full_link_only_if_it_is_late() {
+        for (is_late, expected_s) in [(false, 2.0..3.0), (true, 0.19..0.21)] {
+            let pacer = capped(80);
+            pacer.set_upload_late(is_late);
+            let took = tokio::select! {
+                took = send(&pacer, Priority::Upload, 1_000_000) => took,
+                _ = send(&pacer, Priority::Lane, usize::MAX) => unreachable!(),
+            };
+            assert!(expected_s.contains(&took), "{is_late}: {took}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn held_bulk_trickles() {
         let pacer = Pacer::new();
         pacer.set_exchanging(true);
         assert!(
-            send(&pacer, Priority::Bulk, 4 * QUANTUM_BYTES_MAX).await
+            send(&pacer, Priority::Upload, 4 * QUANTUM_BYTES_MAX).await
                 >= 4.0 * TRICKLE.as_secs_f64()
         );
         pacer.set_exchanging(false);
-        assert_eq!(send(&pacer, Priority::Bulk, 4 * QUANTUM_BYTES_MAX).await, 0.0);
+        assert_eq!(send(&pacer, Priority::Upload, 4 * QUANTUM_BYTES_MAX).await, 0.0);
     }
 }

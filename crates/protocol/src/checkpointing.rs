@@ -104,6 +104,8 @@ pub enum StorageTask {
         in_store: Vec<Step>,
         /// The store's location. It may have changed since the host joined.
         store: Option<String>,
+        /// Whether the upload has taken so long that it no longer yields the link to gradients.
+        is_upload_late: bool,
     },
     /// Remove these shards from the disk. Nothing else removes a shard's file.
     Remove(Vec<Shard>),

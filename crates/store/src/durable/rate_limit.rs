@@ -49,7 +49,7 @@ impl RateLimit {
     pub(super) async fn admit(&self, range: &std::ops::Range<u64>) {
         if let Some((link, runtime)) = self.link.clone() {
             let bytes = (range.end - range.start) as usize;
-            run_on(&runtime, async move { link.admit_bulk(bytes).await }).await;
+            run_on(&runtime, async move { link.admit_upload(bytes).await }).await;
         }
         self.wait_for_bytes(range.start).await;
     }

@@ -160,11 +160,15 @@ impl ShardStore {
     /// Carries out a task from the leader. The result shows in a later inventory.
     pub fn storage_task(&self, storage_task: StorageTask) {
         match storage_task {
-            StorageTask::Jobs { jobs, in_store, store } => self.replace_jobs(jobs, in_store, store),
+            StorageTask::Jobs { jobs, in_store, store, is_upload_late } => {
+                self.0.config.network.set_upload_late(is_upload_late);
+                self.replace_jobs(jobs, in_store, store);
+            }
             StorageTask::Remove(shards) => self.unlist(shards, Self::unlink),
             StorageTask::SetAside(shards) => self.unlist(shards, Self::set_aside),
-            StorageTask::FreeMemory => self.change(|state| state.in_memory.clear()),
+            StorageTask::FreeMemory => self.change(|state| state.free_memory(|_| true)),
             StorageTask::SendInventory => self.change(|_| {}),
+            StorageTask::SaveToMemory(id) => _ = self.0.state.lock().for_memory.insert(id),
         }
     }
 

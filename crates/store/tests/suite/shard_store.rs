@@ -98,6 +98,7 @@ impl Host {
         self.job_ids += 1;
         let job_id = JobId { term: 0, serial: self.job_ids };
         self.shard_store.storage_task(StorageTask::Jobs {
+            is_upload_late: false,
             jobs: vec![(job_id, job)],
             in_store: self.in_store.clone(),
             store: self.store.clone(),
@@ -361,6 +362,7 @@ async fn a_job_that_is_no_longer_listed_stops() {
     assert_eq!(host.run(record(true)).await, Outcome::Done);
     let upload = Job::Upload { shard, bytes_per_s: 18_000_000 };
     host.shard_store.storage_task(StorageTask::Jobs {
+        is_upload_late: false,
         jobs: vec![(JobId::default(), upload)],
         in_store: Vec::new(),
         store: host.store.clone(),
@@ -486,7 +488,12 @@ fn a_store_that_hangs_takes_no_thread_of_the_local_disk() {
         let mut host = Host::start(dir.path(), None);
         let origin = Origin::weights(store.path().display().to_string(), RUN, Step(5));
         let jobs = vec![(JobId::default(), Job::FindOrigin(origin))];
-        host.shard_store.storage_task(StorageTask::Jobs { jobs, in_store: vec![], store: None });
+        host.shard_store.storage_task(StorageTask::Jobs {
+            is_upload_late: false,
+            jobs,
+            in_store: vec![],
+            store: None,
+        });
         let saves = async {
             for step in 1..=5 {
                 host.save(step, 1000).await;
@@ -504,7 +511,12 @@ async fn an_upload_begins_without_the_hosts_own_thread() {
     let (shard, _) = host.save(5, 3_000_000).await;
     assert_eq!(host.run(record(true)).await, Outcome::Done);
     let jobs = vec![(JobId::default(), Job::Upload { shard, bytes_per_s: 0 })];
-    host.shard_store.storage_task(StorageTask::Jobs { jobs, in_store: vec![], store: host.store });
+    host.shard_store.storage_task(StorageTask::Jobs {
+        is_upload_late: false,
+        jobs,
+        in_store: vec![],
+        store: host.store,
+    });
     // Tasks run in the order of their creation, so the job has been handed on after this one.
     tokio::spawn(async {}).await.unwrap();
     let (folder, began) = (store.path().join(format!("{RUN}/step-000000000005")), Instant::now());
@@ -537,7 +549,12 @@ async fn a_long_upload_reports_its_progress() {
     let (shard, _) = host.save(5, 16 << 20).await;
     let jobs = vec![(JobId { term: 1, serial: 1 }, Job::Upload { shard, bytes_per_s: 1 << 20 })];
     let store = host.store.clone();
-    host.shard_store.storage_task(StorageTask::Jobs { jobs, in_store: Vec::new(), store });
+    host.shard_store.storage_task(StorageTask::Jobs {
+        is_upload_late: false,
+        jobs,
+        in_store: Vec::new(),
+        store,
+    });
     let inventory = host.until(|it| !it.uploaded_bytes.is_empty()).await;
     assert!(inventory.uploaded_bytes[0].1 < shard.size_bytes && inventory.jobs[0].1.is_none());
 }

@@ -53,10 +53,14 @@ pub struct ModelShardStore {
     pub damaged: BTreeSet<Shard>,
     /// Whether writes to the disk fail.
     pub is_full: bool,
-    /// Downloaded shards that could not be written to the disk.
+    /// Shards that could not be written to the disk.
     pub in_memory: BTreeSet<Shard>,
+    /// The shards whose next snapshot stays in memory.
+    pub for_memory: BTreeSet<ShardId>,
     /// The shards that [`StorageTask::SetAside`] has moved away.
     pub set_aside: Vec<Shard>,
+    /// Whether its uploads no longer yield to gradients.
+    pub is_upload_late: bool,
     in_store: Vec<Step>,
     store_log_ids: Vec<LogId>,
     has_failed_write: bool,
@@ -115,8 +119,8 @@ impl ModelShardStore {
     /// Takes a command from the leader. Its jobs run only when [`Self::work`] is called.
     pub fn storage_task(&mut self, storage_task: StorageTask) {
         match storage_task {
-            StorageTask::Jobs { jobs, in_store, .. } => {
-                self.in_store = in_store;
+            StorageTask::Jobs { jobs, in_store, is_upload_late, .. } => {
+                (self.in_store, self.is_upload_late) = (in_store, is_upload_late);
                 let mut before = std::mem::take(&mut self.jobs);
                 let keep = |(job_id, job)| (job_id, before.remove(&job_id).unwrap_or((job, None)));
                 self.jobs = jobs.into_iter().map(keep).collect();

@@ -658,3 +658,23 @@ fn a_stop_waits_for_one_long_upload_while_its_bytes_flow() {
     rig.wait(20);
     assert_eq!(rig.durable, [10]);
 }
+
+#[test]
+fn an_upload_stops_yielding_to_gradients_once_it_is_overdue_and_the_next_one_yields_again() {
+    let mut rig = Rig::new(2, 1);
+    let timeouts = &mut rig.spec.timeouts;
+    (timeouts.boot_wait, timeouts.final_save) = (Duration::from_secs(20), Duration::from_secs(1));
+    rig.narrow_store = Duration::from_secs(15);
+    let is_late = |rig: &Rig| {
+        let mut busy = rig.shard_stores.iter().filter(|it| it.open_jobs().count() > 0).peekable();
+        assert!(busy.peek().is_some());
+        busy.all(|it| it.is_upload_late)
+    };
+    rig.run_to(25);
+    rig.wait(10);
+    assert!(!is_late(&rig));
+    rig.wait(12);
+    assert!(is_late(&rig) && rig.durable.is_empty());
+    rig.wait(15);
+    assert!(!is_late(&rig) && rig.durable == [10]);
+}
