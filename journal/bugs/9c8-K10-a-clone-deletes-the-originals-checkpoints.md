@@ -16,5 +16,8 @@ Ids: 9c8-K10, 9c8-K9. Both were known issues, and both are only narrowed.
 
 **What stays.** A clone that starts while the original is at rest [cannot be told from a volume that has moved](a-copy-on-another-machine-shares-the-store.md). To keep the checkpoints that it began with, every requeued job would have to keep its own for good. Commits of the last 5 s, and those of a run without a store, still need another witness.
 
+**The last stop's checkpoint stays.** The store keeps the checkpoint at which the run last ended until it next ends, which costs one checkpoint however often a job is requeued. So a clone's first job leaves the original its latest state. Its second job does not.
+Keeping every inherited checkpoint for some days would need a wall clock in the log, and would hold dozens of checkpoints for a job that is requeued every few hours.
+
 **Weighed, and not built.** A folder that is on another machine than before could keep all that it finds in the store until an operator says otherwise. A clone that keeps its host name, as a pod's does, would not be seen.
 And each volume that has merely moved would leave `keep_last_checkpoints` more checkpoints there for good. A token in the store does not help, because the clone has a copy of that too.

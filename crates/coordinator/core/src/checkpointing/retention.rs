@@ -15,7 +15,7 @@ pub struct TierEntry {
     pub step: Step,
     /// Whether a restore could read every shard from this tier now.
     pub is_readable: bool,
-    /// It is pinned or the last checked one, or an upload or a replay depends on it.
+    /// The catalog keeps it longer, or an upload or a replay depends on it.
     pub is_in_use: bool,
 }
 

@@ -83,10 +83,9 @@ impl CheckpointManager {
             is_readable: it.is_durable()
                 && it.is_restorable()
                 && !self.proposals.has(&CatalogEntry::Incomplete { step: it.step }),
-            is_in_use: it.is_pinned
+            is_in_use: cluster.catalog.is_kept_longer(it)
                 || it.awaits_look()
-                || [self.last_loaded, self.candidate(), cluster.catalog.last_checked()]
-                    .contains(&Some(it.step)),
+                || [self.last_loaded, self.candidate()].contains(&Some(it.step)),
         };
         let listed = cluster.catalog.in_tier(Tier::Store);
         listed.filter(|it| !self.proposals.is_retiring(it.step, Tier::Store)).map(entry).collect()

@@ -313,6 +313,7 @@ impl RunState {
                 Change::Restore { .. } => (it.impasse, it.must_restore) = (None, false),
                 Change::Ended(_) => {
                     (it.impasse, it.ended_at) = (None, committed);
+                    self.catalog.note_end();
                     if is_kept {
                         self.confirm_save(committed);
                     }
