@@ -97,7 +97,9 @@ impl World {
         if can_go_on(&self.hosts_known_at(self.checker.restored_at)) {
             Some("hosts that were there throughout have the next sum, or a newer checkpoint".into())
         } else {
-            (is_early && can_go_on(&Vec::from_iter(self.host_nodes())))
+            // A backup that is restored after the decision brings back what no disk had then.
+            let had_its_disk = |it: &Node| self.hosts[it.0].restored_at <= Some(decided_at);
+            (is_early && can_go_on(&Vec::from_iter(self.host_nodes().filter(had_its_disk))))
                 .then(|| format!("it has waited only {waited:?} for hosts that have what it lacks"))
         }
     }

@@ -32,7 +32,7 @@ impl World {
             Fault::Crash { node, disk, loses_power } => {
                 self.kill(node, loses_power);
                 if self.is_host(node) {
-                    self.hosts[node.0].swap_disk(disk);
+                    self.hosts[node.0].swap_disk(disk, self.now);
                 } else {
                     self.coordinator_mut(node).swap_disk(disk);
                     self.check_budget();

@@ -54,6 +54,8 @@ pub struct HostNode {
     pub job: HostJob,
     pub disk: HostDisk,
     pub backup: HostDisk,
+    /// When that backup last took the disk's place.
+    pub restored_at: Option<Time>,
     /// It was drained. The next process of its name runs on another machine, with an empty disk.
     pub is_handed_back: bool,
     /// When it last found a damaged shard.
@@ -123,7 +125,7 @@ impl HostNode {
         self.backup = self.disk.clone();
     }
 
-    pub fn swap_disk(&mut self, disk: Disk) {
+    pub fn swap_disk(&mut self, disk: Disk, now: Time) {
         match disk {
             Disk::Kept => {}
             Disk::Empty => self.disk = HostDisk::default(),
@@ -131,7 +133,7 @@ impl HostNode {
                 let files = self.backup.sums.files.keys();
                 self.unreported_sums
                     .extend(files.filter(|it| !self.disk.sums.files.contains_key(it)));
-                self.disk = self.backup.clone();
+                (self.disk, self.restored_at) = (self.backup.clone(), Some(now));
             }
             Disk::Damaged => self.disk.remembered = self.disk.synced,
         }
