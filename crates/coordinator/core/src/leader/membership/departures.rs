@@ -33,11 +33,16 @@ impl Leavers {
             }
         }
         // The job's last upload may need any host for as long as that lives.
-        if run_state.deadline().is_some()
+        if !leavers.is_empty()
             && run_state.spec().store.is_some()
             && !cx.with_cluster(|it, cluster| it.is_saved(cluster))
         {
-            leavers.retain(|&host| run_state.assignments().host(host).is_forced_out);
+            let has_deadline = run_state.deadline().is_some();
+            let backups = (!has_deadline).then(|| backups(cx.view(), Duration::ZERO));
+            leavers.retain(|&host| {
+                run_state.assignments().host(host).is_forced_out
+                    || backups.as_ref().is_some_and(|it| !it.contains(&host))
+            });
         }
         if leavers.is_empty() {
             return leavers;
@@ -88,6 +93,38 @@ impl Leavers {
         }
         going
     }
+}
+
+/// The hosts that have had a SIGTERM, and stay for at least `ahead`. Only one other host could save their
+/// rank to the store, and that one may lose the state or its mount, or be the next to get a signal.
+///
+/// Such a host trains for half of the notice. In a pause its state stays current, so it stays until just
+/// before its kill.
+pub(super) fn backups(view: View, ahead: Duration) -> BTreeSet<HostId> {
+    let (assignments, notice) = (view.run_state.assignments(), view.timeouts().notice);
+    if view.run_state.spec().store.is_none() || view.signalled().next().is_none() {
+        return BTreeSet::new();
+    }
+    let stays = |&it: &HostId| {
+        view.is_alive(it) && !view.is_dismissed(it) && !view.session(it).report.leaving
+    };
+    let spares = assignments.unassigned().map(|it| it.0).filter(stays).take(2).count();
+    let mut stayers = BTreeMap::new();
+    let is_backup = |&host: &HostId| {
+        let record = assignments.host(host);
+        let wait = match view.is_paused() && view.has_copy(host) {
+            true => notice.saturating_sub(TIME_TO_EXIT),
+            false => notice / 2,
+        };
+        view.is_alive(host)
+            && !record.is_forced_out
+            && view.now + ahead < view.session(host).staying_at + wait
+            && record.slot().is_some_and(|slot| {
+                let count = || assignments.lane_hosts(slot.rank).filter(stays).take(2).count();
+                spares + *stayers.entry(slot.rank).or_insert_with(count) < 2
+            })
+    };
+    view.signalled().filter(is_backup).collect()
 }
 
 /// Whether the host has just stopped working, and may still be writing its stripe of this step's sum.

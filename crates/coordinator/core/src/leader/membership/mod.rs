@@ -161,8 +161,13 @@ impl Roster {
 
     fn release_leavers(&self, view: View, recovery: &Recovery, membership: &mut Membership) {
         // If a host wants to leave and has no replacement, its group leaves the participants, as
-        // long as a quorum remains.
-        let still_unreplaced: GroupSet = unreplaced(view).collect();
+        // long as a quorum remains. It trains on while it backs up the last copy of a rank.
+        let mut still_unreplaced: GroupSet = unreplaced(view).collect();
+        let backups = departures::backups(view, view.timing().step.get() * 2);
+        backups
+            .into_iter()
+            .filter_map(|it| view.group(it))
+            .for_each(|it| still_unreplaced.remove(it));
         for group in self.unreplaced.iter() {
             if still_unreplaced.contains(group) && membership.participants.len() > view.quorum() {
                 membership.participants.remove(group);
