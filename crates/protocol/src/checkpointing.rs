@@ -115,6 +115,9 @@ pub enum StorageTask {
     FreeMemory,
     /// Send the inventory again.
     SendInventory,
+    /// Keep the next snapshot of this shard in memory, because a stop needs it and the disk is full or
+    /// hangs. Other hosts' disks and the store get it from there.
+    SaveToMemory(ShardId),
 }
 
 /// Identifies one attempt at a [`Job`].
@@ -133,7 +136,7 @@ pub enum Job {
     Copy(Source),
     /// Read this step's shards back from the disk, to find those that are damaged.
     Verify(Step),
-    /// Copy a shard from this host's disk to the store.
+    /// Copy a shard from this host's disk or memory to the store.
     Upload {
         /// The shard to upload.
         shard: Shard,
@@ -227,8 +230,8 @@ pub struct Inventory {
     /// Whether the disk may have more intact shards, because a listing or a read has failed in a way
     /// that [shows nothing](crate::ReadFailure::Unknown).
     pub may_have_more: bool,
-    /// Downloaded shards that could not be written to disk. A restore can use them, but they do not
-    /// count as copies.
+    /// Shards that could not be written to disk: downloads, and those of [`StorageTask::SaveToMemory`].
+    /// Other hosts can fetch them, but they do not count as copies.
     pub in_memory: Vec<Shard>,
     /// The latest [`StorageTask::Jobs`], with the outcomes of those that have ended.
     pub jobs: Vec<(JobId, Option<Outcome>)>,

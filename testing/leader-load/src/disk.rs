@@ -54,7 +54,8 @@ impl Disk {
                 disk.shards.retain(|it| !shards.contains(it));
                 disk.saved.retain(|it| !shards.contains(it));
             }
-            StorageTask::FreeMemory | StorageTask::SendInventory => {}
+            StorageTask::FreeMemory | StorageTask::SendInventory | StorageTask::SaveToMemory(_) => {
+            }
         }
         true
     }

@@ -94,10 +94,9 @@ impl World {
                 severs: false,
             },
         ]);
-        // The group that leaves last needs sound disks and a way to the store.
-        let is_of_storage =
-            matches!(fault, Fault::DiskFull(_) | Fault::ShardsHang(_) | Fault::MountHangs(_));
-        faults.extend((!(is_of_storage && do_groups_leave_in_turn)).then_some(fault));
+        // The group that leaves last needs a way to the store.
+        let is_of_mount = matches!(fault, Fault::MountHangs(_));
+        faults.extend((!(is_of_mount && do_groups_leave_in_turn)).then_some(fault));
         faults
     }
 }

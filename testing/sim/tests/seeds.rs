@@ -90,6 +90,20 @@ fn a_spare_replaces_a_signalled_rank_of_a_broken_native_group_before_the_notice_
     assert_eq!(campaign(6_800_000_904_011..6_800_000_904_012, 1).failures, []);
 }
 
+/// The only host that stays has a trainer that keeps failing, or a mount that hangs.
+#[test]
+fn a_signalled_host_stays_while_only_one_other_could_save() {
+    for seed in [6_900_000_904_107, 6_900_000_731_181, 6_900_002_000_815] {
+        assert_eq!(campaign(seed..seed + 1, 1).failures, []);
+    }
+}
+
+/// The host's backup is restored between the leader's decision and its commit.
+#[test]
+fn a_rollback_is_judged_by_the_disks_that_hosts_had_at_its_decision() {
+    assert_eq!(campaign(6_800_000_905_064..6_800_000_905_065, 1).failures, []);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..10 {

@@ -263,7 +263,7 @@ fn a_stop_by_signals_saves_although_the_signals_come_apart() {
     }
 }
 
-/// All hosts but those of the last group have handed over and left when these get their signal.
+/// With a gap of over half the notice, all other hosts have left when the last group gets its signal.
 fn told_to_end_in_turn(groups: u32, ranks: u32, gap: Duration, is_store_down: bool) -> World {
     let compute_time = Duration::from_millis(50);
     let mut shape = Shape { compute_time, spares_per_domain: 0, ..Shape::plain(groups, ranks) };
@@ -285,7 +285,7 @@ fn told_to_end_in_turn(groups: u32, ranks: u32, gap: Duration, is_store_down: bo
 
 #[test]
 fn hosts_that_are_told_to_end_in_turn_leave_the_last_step_in_the_store() {
-    for (groups, ranks, gap) in [(2, 1, 1), (5, 1, 1), (2, 1, 20), (2, 2, 1)] {
+    for (groups, ranks, gap) in [(2, 1, 1), (5, 1, 1), (2, 1, 20), (2, 2, 1), (2, 2, 20)] {
         let mut world = told_to_end_in_turn(groups, ranks, secs(gap), false);
         assert_eq!(world.run_until(secs(20), has_ended), Ok(true), "{groups}x{ranks}");
         let catalog = world.run_state().unwrap().catalog();
@@ -295,7 +295,7 @@ fn hosts_that_are_told_to_end_in_turn_leave_the_last_step_in_the_store() {
 
 #[test]
 fn the_last_hosts_only_copy_is_not_called_complete() {
-    let mut world = told_to_end_in_turn(2, 1, secs(1), true);
+    let mut world = told_to_end_in_turn(2, 1, secs(20), true);
     assert_eq!(world.run_until(secs(300), has_ended), Ok(true));
     let catalog = world.run_state().unwrap().catalog();
     assert!(catalog.get(world.committed()).is_some_and(|it| !it.is_complete()));
@@ -751,4 +751,43 @@ fn a_preemption_that_has_not_reached_the_store_does_not_bar_the_next_jobs_rollba
         world.inflict(Fault::Crash { node, disk: Disk::Empty, loses_power: true }, secs(100));
     }
     assert_eq!(world.run_until(secs(1200), |it| it.committed() > last.next()), Ok(true));
+}
+
+#[test]
+fn a_preemption_saves_although_no_host_of_a_rank_can_write_to_its_disk() {
+    for (groups, ranks) in [(1, 1), (2, 1), (2, 2)] {
+        for fault in [Fault::DiskFull, Fault::ShardsHang] {
+            let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(groups, ranks) };
+            shape.spec.store = Some("store".into());
+            let mut world = at_step_3(shape);
+            for group in 0..groups {
+                let node = staging::holder(&world, &format!("g{group}r0"));
+                world.inflict(fault(node), staging::FOR_GOOD);
+            }
+            world
+                .host_nodes()
+                .for_each(|it| world.inflict(Fault::Terminate(it), staging::FOR_GOOD));
+            assert_stops_saved(&mut world, secs(30), Tier::Store);
+        }
+    }
+}
+
+/// The next job may be a clone's, and the original then needs that checkpoint.
+#[test]
+fn the_store_keeps_the_checkpoint_of_a_stop_until_the_next_stop() {
+    let mut shape = Shape::plain(2, 1);
+    (shape.spec.store, shape.spec.checkpoint_every_steps) = (Some("store".into()), 5);
+    shape.spec.checks.sample_share = 0.0;
+    let (mut world, mut stops) = (staging::at_step(shape, 0, 100), Vec::new());
+    for _ in 0..2 {
+        world.command(Command::Stop);
+        assert_stops_saved(&mut world, secs(30), Tier::Store);
+        let stop = world.committed();
+        stops.push(stop);
+        world.host_nodes().for_each(|node| restart(&mut world, node));
+        world.command(Command::Resume);
+        assert_eq!(world.run_until(secs(120), |it| it.committed().0 > stop.0 + 30), Ok(true));
+        assert!(world.has_manifest(stop));
+    }
+    assert!(!world.has_manifest(stops[0]));
 }

@@ -34,6 +34,23 @@ fn a_stop_ends_no_wait_for_a_later_hold_and_leaves_no_bad_copies() {
 }
 
 #[test]
+fn a_preemption_stores_its_last_step_although_no_disk_takes_a_shard() {
+    let mut cluster = training();
+    cluster.run("hold --wait");
+    cluster.run("checkpoint save --durable");
+    for name in HOSTS {
+        let shards = cluster.path(name).join("shards");
+        let _ = fs::rename(&shards, shards.with_extension("gone"));
+        fs::write(shards, "in the way").unwrap();
+    }
+    let last = cluster.until("it is held", |it| it.state == State::Held).step.0 + 1;
+    cluster.run(&format!("hold --after {last} --release --wait"));
+    HOSTS.iter().for_each(|name| cluster.signal(name, Signal::TERM));
+    assert_eq!(HOSTS.map(|name| cluster.exit_code(name)), [Some(0); 3]);
+    cluster.run(&format!("checkpoint verify --store store --step {last}"));
+}
+
+#[test]
 fn coordinators_that_go_first_see_to_it_that_the_store_still_has_the_last_step() {
     let mut cluster = training();
     cluster.run("hold --wait");

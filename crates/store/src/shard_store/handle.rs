@@ -91,9 +91,10 @@ pub(super) struct State {
     pub(super) is_listed: bool,
     /// When each sound shard was last written or scrubbed, and how its file looked then.
     pub(super) stamps: BTreeMap<Shard, (Stamp, tokio::time::Instant)>,
-    /// Downloads that could not be written to disk, all of one step. The leader says when to free
-    /// them.
+    /// Shards that could not be written to disk, all of one step. The leader says when to free them.
     pub(super) in_memory: BTreeMap<Shard, Bytes>,
+    /// The shards whose next snapshot stays in memory.
+    pub(super) for_memory: BTreeSet<ShardId>,
     pub(super) jobs: BTreeMap<JobId, RunningJob>,
     /// The checkpoints that the log lists in the store.
     pub(super) in_store: Vec<Step>,
@@ -101,6 +102,19 @@ pub(super) struct State {
     pub(super) store: Option<String>,
     pub(super) store_log_ids: Vec<LogId>,
     pub(super) disk_trouble: Option<String>,
+}
+
+impl State {
+    pub(super) fn keep_in_memory(&mut self, shard: Shard, bytes: Bytes) {
+        self.free_memory(|other| other.id.step != shard.id.step);
+        self.in_memory.insert(shard, bytes);
+    }
+
+    fn free_memory(&mut self, is_unwanted: impl Fn(&Shard) -> bool) {
+        for (freed, _) in self.in_memory.extract_if(.., |shard, _| is_unwanted(shard)) {
+            self.saved.retain(|_, shard| *shard != freed || self.shards.contains(shard));
+        }
+    }
 }
 
 pub(super) struct RunningJob {

@@ -203,10 +203,7 @@ impl ShardStore {
         if run_on(host, persist).await.is_err() {
             let bytes =
                 store.download(self.0.config.run, &shard, &RateLimit::at(bytes_per_s)).await?;
-            self.change(|state| {
-                state.in_memory.retain(|other, _| other.id.step == shard.id.step);
-                state.in_memory.insert(shard, bytes);
-            });
+            self.change(|state| state.keep_in_memory(shard, bytes));
         }
         Ok(())
     }

@@ -6,6 +6,8 @@
 //!
 //! The next update waits for the snapshot, and must never wait for a disk. So the snapshot waits
 //! for the disk only within its time budget, and after that buffers as much as it needs.
+//!
+//! If the leader knows that the disk fails, the last snapshot of a stop stays in memory instead.
 
 use std::{
     io,
@@ -55,6 +57,17 @@ enum Item {
 pub struct ShardWriter {
     shard_store: ShardStore,
     id: ShardId,
+    target: Target,
+}
+
+enum Target {
+    Disk(DiskQueue),
+    /// This needs no thread of the blocking pool, since a disk that hangs may hold them all.
+    Memory(Vec<u8>),
+}
+
+struct DiskQueue {
+    write_buffer: Arc<WriteBuffer>,
     /// Unbounded, because it holds one snapshot at most.
     items: UnboundedSender<Item>,
     /// The last block, which the trainer may still be reading for its digest.
@@ -67,21 +80,27 @@ pub struct ShardWriter {
 impl ShardStore {
     /// Begins a shard of this host's own state. Success and failure both show in the inventory.
     pub fn shard_writer(&self, id: ShardId, save_budget: SaveBudget) -> ShardWriter {
+        let is_for_memory = self.0.state.lock().for_memory.remove(&id);
+        let target = match is_for_memory {
+            true => Target::Memory(Vec::new()),
+            false => Target::Disk(self.disk_queue(id, save_budget)),
+        };
+        ShardWriter { shard_store: self.clone(), id, target }
+    }
+
+    fn disk_queue(&self, id: ShardId, save_budget: SaveBudget) -> DiskQueue {
         let (items, queue) = unbounded_channel();
         let writer = tokio::spawn(self.clone().write_own_shard(id, queue)).abort_handle();
         let mut writers = self.0.write_buffer.writers.lock();
         writers.retain(|writer| !writer.is_finished());
         writers.push(writer.clone());
-        let (room_bytes, wait_deadline) =
-            (save_budget.room_bytes, Instant::now() + save_budget.time);
-        ShardWriter {
-            shard_store: self.clone(),
-            id,
+        DiskQueue {
+            write_buffer: self.0.write_buffer.clone(),
             items,
             last: None,
             writer,
-            room_bytes,
-            wait_deadline,
+            room_bytes: save_budget.room_bytes,
+            wait_deadline: Instant::now() + save_budget.time,
         }
     }
 
@@ -118,28 +137,44 @@ impl ShardStore {
                 }
             }
             partial = blocking(move || partial.append(&blocks)).await?;
-            if let Some(Label { start, stop, digest }) = label {
-                let (size_bytes, checksum) = (partial.size_bytes(), partial.checksum());
-                return Ok(Some((
-                    Shard { id, start, stop, size_bytes, digest, checksum },
-                    partial,
-                )));
+            if let Some(label) = label {
+                let shard = labelled(id, label, partial.size_bytes(), partial.checksum());
+                return Ok(Some((shard, partial)));
             }
         }
         Ok(None)
     }
 }
 
+fn labelled(id: ShardId, label: Label, size_bytes: u64, checksum: [u8; 32]) -> Shard {
+    let Label { start, stop, digest } = label;
+    Shard { id, start, stop, size_bytes, digest, checksum }
+}
+
 impl ShardWriter {
-    /// Ends the snapshot. The shard enters the inventory once it is durable.
-    pub fn finish(mut self, label: Label) {
+    /// Ends the snapshot. A shard for the disk enters the inventory once it is durable.
+    pub fn finish(self, label: Label) {
         let ShardStore(shard_store) = &self.shard_store;
         let fields = serde_json::json!({"step": self.id.step});
         shard_store.config.history.note(shard_store.log_index.load(Relaxed), "snapshot", fields);
-        self.pass_on_last();
-        self.send(Item::End(label));
+        match self.target {
+            Target::Disk(mut queue) => {
+                queue.pass_on_last();
+                queue.send(Item::End(label));
+            }
+            Target::Memory(bytes) => {
+                let checksum = blake3::hash(&bytes).into();
+                let shard = labelled(self.id, label, bytes.len() as u64, checksum);
+                self.shard_store.change(|state| {
+                    state.keep_in_memory(shard, bytes.into());
+                    state.saved.insert(shard.id, shard);
+                });
+            }
+        }
     }
+}
 
+impl DiskQueue {
     /// The send fails if the writing task has ended. Then the inventory reports the disk error, or
     /// a newer save has replaced this one.
     fn send(&self, item: Item) {
@@ -153,7 +188,7 @@ impl ShardWriter {
     }
 
     fn make_room(&self, size_bytes: usize) {
-        let write_buffer = &self.shard_store.0.write_buffer;
+        let write_buffer = &self.write_buffer;
         let is_full = |waiting_bytes: &mut usize| *waiting_bytes + size_bytes > self.room_bytes;
         if is_full(&mut write_buffer.waiting_bytes.lock()) {
             // Abort older saves. The leader asks for a new one only if the last has failed or is
@@ -169,9 +204,21 @@ impl ShardWriter {
 }
 
 impl Sink for ShardWriter {
+    fn reserve(&mut self, size_bytes: usize) -> io::Result<()> {
+        match &mut self.target {
+            Target::Disk(_) => Ok(()),
+            Target::Memory(bytes) => Sink::reserve(bytes, size_bytes),
+        }
+    }
+
     fn append(&mut self, block: &[u8]) -> io::Result<&[u8]> {
-        self.pass_on_last();
-        self.make_room(block.len());
-        Ok(&self.last.insert(Block(block.to_vec(), self.shard_store.0.write_buffer.clone())).0)
+        match &mut self.target {
+            Target::Disk(queue) => {
+                queue.pass_on_last();
+                queue.make_room(block.len());
+                Ok(&queue.last.insert(Block(block.to_vec(), queue.write_buffer.clone())).0)
+            }
+            Target::Memory(bytes) => Sink::append(bytes, block),
+        }
     }
 }

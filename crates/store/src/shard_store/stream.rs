@@ -102,6 +102,9 @@ impl ShardStore {
             }
             Ok(bytes)
         };
+        if let Some(bytes) = self.in_memory(&shard) {
+            return hash(bytes.slice(range.start as usize..range.end as usize));
+        }
         let read = self.read_range(shard, range, Via::Cache, hash).await.flatten();
         if read.is_err() {
             self.check(shard, CheckMode::Now).await;

@@ -443,6 +443,29 @@ async fn a_download_that_the_disk_refuses_is_served_from_memory() {
 }
 
 #[tokio::test]
+async fn a_snapshot_that_stays_in_memory_reaches_another_disk_and_the_store() {
+    let [first, second, store] = [(); 3].map(|()| tempdir().unwrap());
+    fs::write(first.path().join("shards"), "in the way").unwrap();
+    let [mut full, mut other] =
+        [&first, &second].map(|it| Host::start(it.path(), Some(store.path())));
+    make_durable(&mut other, 5).await;
+    let (shard, snapshot) = shard(6, 3 * BLOCK_BYTES + 5);
+    full.shard_store.storage_task(StorageTask::SaveToMemory(shard.id));
+    full.store(shard, &snapshot.bytes);
+    let inventory = full.until(|it| it.saved == [shard]).await;
+    assert_eq!((inventory.in_memory, inventory.shards), (vec![shard], vec![]));
+
+    assert_eq!(full.run(Job::Upload { shard, bytes_per_s: 0 }).await, Outcome::Done);
+    assert_eq!(
+        other.run(Job::Copy(Source { shard, holders: vec![full.peer] })).await,
+        Outcome::Done
+    );
+    assert_eq!(other.run(Job::Download { shard, bytes_per_s: 0 }).await, Outcome::Done);
+    full.shard_store.storage_task(StorageTask::FreeMemory);
+    assert_eq!(full.until(|it| it.in_memory.is_empty()).await.saved, []);
+}
+
+#[tokio::test]
 async fn a_shard_that_is_set_aside_outlives_a_new_save_of_its_step() {
     let dir = tempdir().unwrap();
     let mut host = Host::start(dir.path(), None);

@@ -41,7 +41,8 @@ impl Disk {
                 self.0.shards.retain(|shard| !shards.contains(shard));
                 self.0.saved.retain(|shard| !shards.contains(shard));
             }
-            StorageTask::FreeMemory | StorageTask::SendInventory => {}
+            StorageTask::FreeMemory | StorageTask::SendInventory | StorageTask::SaveToMemory(_) => {
+            }
         }
     }
 }

@@ -61,6 +61,7 @@ impl World {
                 *since = self.now;
             }
         }
+        self.checker.in_memory.extend(&host.disk.shard_store.in_memory);
         sound.retain(|shard| !host.disk.lists(shard));
         sound.iter().for_each(|&shard| _ = self.checker.copies.remove(&(shard, node)));
         self.check_removals(Tier::Disks, sound);
@@ -187,7 +188,9 @@ impl World {
         self.store.is_origin_gone = self.is_origin_cleared;
         let do_shards_hang = self.has(|it| *it == Fault::ShardsHang(node));
         match work {
-            ShardStoreWork::Store(_) if do_shards_hang => {}
+            ShardStoreWork::Store(shard)
+                if do_shards_hang
+                    && !self.hosts[node.0].disk.shard_store.for_memory.contains(&shard.id) => {}
             ShardStoreWork::Store(shard) => self.use_disk(node, |disk, _| disk.save(shard)),
             ShardStoreWork::Fetch(source) => {
                 let bytes =

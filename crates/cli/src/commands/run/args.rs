@@ -36,7 +36,7 @@ pub struct Args {
     /// [default: 0, or 1 beside a lone host]
     #[arg(long, value_name = "N")]
     pub(super) spares: Option<u32>,
-    /// Pause below this many groups [default: 1]
+    /// Pause below this many groups [default: 2, or 1 in a run of under 3 groups]
     #[arg(long, value_name = "N")]
     min_groups: Option<u32>,
     /// Coordinator processes, when the run is new

@@ -16,13 +16,13 @@ pub struct Inventories {
     /// Those of the inventories that list any shard.
     disks: BTreeMap<HostId, HostDisk>,
     holders: BTreeMap<Shard, Vec<HostId>>,
-    /// Downloaded shards that are only in a host's memory. A restore can use them, but they do not
-    /// count as copies.
+    /// Shards that are only in a host's memory. Other hosts can fetch them, but they do not count as
+    /// copies.
     in_memory: BTreeMap<Shard, Vec<HostId>>,
     troubles: BTreeMap<HostId, String>,
     /// When each host last failed or was slow.
     failed_at: BTreeMap<HostId, Now>,
-    /// When each host's disk was last found to finish no write. A slow link says nothing of that.
+    /// When each host's disk was last found to finish no write, or to refuse one. A slow link says nothing of that.
     hung_at: BTreeMap<HostId, Now>,
     /// Increases whenever an inventory is added or forgotten.
     pub version: u64,
@@ -130,10 +130,28 @@ impl Inventories {
         listed.flatten().copied().filter(|&host| cluster.is_alive(host)).collect()
     }
 
+    /// The live hosts that a save can copy or upload this shard from: its holders, or else the host
+    /// that has saved it to memory.
+    pub fn senders(&self, cluster: &ClusterView, shard: &Shard) -> Vec<HostId> {
+        let holders = self.holders(cluster, shard);
+        if holders.is_empty() { self.savers_to_memory(cluster, shard).collect() } else { holders }
+    }
+
+    fn savers_to_memory(
+        &self,
+        cluster: &ClusterView,
+        shard: &Shard,
+    ) -> impl Iterator<Item = HostId> {
+        let listed = self.in_memory.get(shard).into_iter().flatten().copied();
+        listed.filter(|&host| cluster.is_alive(host) && self.saved(host, shard.id) == Some(*shard))
+    }
+
+    /// Whether the shard has any [sender](Self::senders).
     pub fn is_held(&self, cluster: &ClusterView, shard: &Shard) -> bool {
         self.holders
             .get(shard)
             .is_some_and(|hosts| hosts.iter().any(|&host| cluster.is_alive(host)))
+            || self.savers_to_memory(cluster, shard).next().is_some()
     }
 
     /// The hosts that have this shard according to the catalog or their last inventory, but are absent
@@ -168,6 +186,11 @@ impl Inventories {
 
     pub fn seems_hung(&self, now: Now, host: HostId) -> bool {
         self.hung_at.get(&host).is_some_and(|&at| now < at + Timeouts::DISK_QUARANTINE)
+    }
+
+    /// Whether a write to the host's disk would probably fail or hang.
+    pub fn lacks_disk(&self, now: Now, host: HostId) -> bool {
+        !self.can_write(host) || self.seems_hung(now, host)
     }
 
     pub fn is_quarantined(&self, now: Now, host: HostId) -> bool {

@@ -223,7 +223,7 @@ impl CheckpointManager {
         if inventory.disk_trouble.is_some() {
             // The host is avoided for a while even if it reports a recovery, because a nearly full
             // disk passes the shard store's small test writes.
-            self.inventories.quarantine(now, host);
+            self.inventories.note_hang(now, host);
             self.saves
                 .iter_mut()
                 .for_each(|save| save.on_disk_error(host, "cannot write to its disk"));

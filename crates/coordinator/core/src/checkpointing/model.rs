@@ -105,7 +105,9 @@ impl ModelShardStore {
 
     /// Like [`Self::store`], for a snapshot of the host's own state.
     pub fn save(&mut self, shard: Shard) {
-        if self.store(shard) == Outcome::Done {
+        let is_for_memory = self.for_memory.remove(&shard.id);
+        self.in_memory.extend(is_for_memory.then_some(shard));
+        if is_for_memory || self.store(shard) == Outcome::Done {
             self.saved.insert(shard.id, shard);
         }
     }
@@ -132,8 +134,10 @@ impl ModelShardStore {
             }
             StorageTask::FreeMemory => self.in_memory.clear(),
             StorageTask::SendInventory => {}
+            StorageTask::SaveToMemory(id) => _ = self.for_memory.insert(id),
         }
-        self.saved.retain(|_, shard| self.shards.contains(shard) || self.damaged.contains(shard));
+        let kept = [&self.shards, &self.damaged, &self.in_memory];
+        self.saved.retain(|_, shard| kept.iter().any(|it| it.contains(shard)));
     }
 
     /// The jobs that have no outcome yet.
@@ -162,7 +166,7 @@ impl ModelShardStore {
             _ if store.is_down => Outcome::StoreFailed("it refuses requests".into()),
             Job::Record { is_new_store: true, .. } if !store.is_absent => Outcome::Done,
             _ if !store.shows_any(&self.in_store) => Outcome::StoreFailed("it is absent".into()),
-            Job::Upload { shard, .. } if self.has_sound(shard) => {
+            Job::Upload { shard, .. } if self.can_serve(shard) => {
                 store.shards.insert(*shard);
                 store.damaged.remove(shard);
                 Outcome::Done

@@ -6,7 +6,7 @@ use std::{
 };
 
 use spareline_protocol::{
-    CheckpointCommand, Digest, HostId, Incarnation, Now, Shard, ShardId, Step,
+    CheckpointCommand, Digest, HostId, Incarnation, Now, Shard, ShardId, Step, StorageTask,
 };
 
 use crate::run_state::Tier;
@@ -36,8 +36,10 @@ pub struct PendingShard {
     pub disk_error: Option<&'static str>,
     /// Whether some host has been told to make the second copy.
     pub was_copy_tried: bool,
-    /// The host that writes the shard too, because the first is late.
-    pub second_writer: Option<(HostId, Incarnation)>,
+    /// Whether the writer keeps it in memory, because its disk fails.
+    pub is_for_memory: bool,
+    /// The host that writes the shard too, because the first is late, and since when.
+    pub second_writer: Option<(HostId, Incarnation, Now)>,
 }
 
 impl PendingShard {
@@ -51,21 +53,29 @@ impl PendingShard {
             written_at,
             disk_error,
             was_copy_tried: false,
+            is_for_memory: false,
             second_writer,
         }
+    }
+
+    /// What the writer is told.
+    pub fn commands(&self) -> impl Iterator<Item = (HostId, CheckpointCommand)> {
+        let to_memory = CheckpointCommand::StorageTask(StorageTask::SaveToMemory(self.id));
+        let commands = self.is_for_memory.then_some(to_memory).into_iter();
+        commands.chain([CheckpointCommand::Save(self.id)]).map(|it| (self.writer, it))
     }
 }
 
 impl Save {
     pub fn on_disk_error(&mut self, host: HostId, what: &'static str) {
-        let own = self.pieces.iter_mut().filter(|piece| piece.writer == host);
+        let own = self.pieces.iter_mut().filter(|it| it.writer == host && !it.is_for_memory);
         own.for_each(|piece| piece.disk_error = Some(what));
     }
 
     /// The commands that hosts may have missed while they had no session.
     pub fn open_commands(&self) -> impl Iterator<Item = (HostId, CheckpointCommand)> {
         let unwritten = self.pieces.iter().filter(|piece| piece.shard.is_none());
-        unwritten.map(|piece| (piece.writer, CheckpointCommand::Save(piece.id)))
+        unwritten.flat_map(PendingShard::commands)
     }
 }
 

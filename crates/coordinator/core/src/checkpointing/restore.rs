@@ -454,7 +454,8 @@ impl CheckpointManager {
                 self.proposals.add(CatalogEntry::Incomplete { step });
             }
         }
-        if self.candidate().is_none() {
+        // The last save of a stop may be in memory too.
+        if self.candidate().is_none() && !cluster.stopping {
             let free = CheckpointCommand::StorageTask(StorageTask::FreeMemory);
             let hosts = self.inventories.take_in_memory().into_iter();
             actions.extend(hosts.map(|host| CheckpointAction::Tell(host, free.clone())));

@@ -51,7 +51,7 @@ impl CheckpointManager {
         let trying = Vec::from_iter(trying.map(|(host, _)| host));
         let mut able = match job {
             _ if trying.len() >= TRIES_MAX => return None,
-            Job::Upload { shard, .. } => self.inventories.holders(cluster, shard),
+            Job::Upload { shard, .. } => self.inventories.senders(cluster, shard),
             _ => self.store_users(cluster),
         };
         able.retain(|host| !trying.contains(host));

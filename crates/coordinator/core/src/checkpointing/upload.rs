@@ -121,7 +121,7 @@ impl CheckpointManager {
                     self.jobs.count_on(host),
                 )
             };
-            let mut holders = self.inventories.holders(cluster, &shard);
+            let mut holders = self.inventories.senders(cluster, &shard);
             let first = self.store.failure_count % holders.len();
             holders.rotate_left(first);
             if let Some(host) = holders.into_iter().min_by_key(load) {
