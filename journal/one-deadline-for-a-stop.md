@@ -56,4 +56,4 @@ as a replacement, and put its own kill 30 s into the future. The run was held af
 
 - Second tries are made only in a stop. While the run trained, a hung mount still delayed a checkpoint's arrival in the store to 137 s.
 - Giving up still goes by `final_save_s`. The real grace period may be longer than `notice_s`, and to give up early gains nothing.
-- A shard reaches the store only through a disk. In 2 of 1,000 simulated pre-emptions the groups left in turn, and the last one had a full disk. In 1 of 800 more, the last worker's mount hung. The simulator's check leaves those cases out.
+- In 1 of 800 simulated pre-emptions the groups left in turn, and the last worker's mount hung. The simulator's check leaves that case out. [A full or hung disk](bugs/the-last-save-needs-a-disk.md) no longer stops the save.
