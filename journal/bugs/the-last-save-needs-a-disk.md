@@ -16,7 +16,7 @@ A shard in memory counts as no copy. Other ranks' disks take two copies of it, o
 
 **Cost.** The shard's size in CPU memory. Beside a hung disk it is up to twice that, because the first snapshot is not cancelled: that disk may only be slow.
 
-**Tests.** `a_preemption_saves_although_no_host_of_a_rank_can_write_to_its_disk`, `a_preemption_stores_its_last_step_although_no_disk_takes_a_shard`. The simulator's pre-emptions now strike the last group's disks too. Its checker accepts a lone shard of a stop that is in memory.
+**Tests.** `a_preemption_saves_although_no_host_of_a_rank_can_write_to_its_disk`, `a_preemption_stores_its_last_step_although_no_disk_takes_a_shard`. The simulator's pre-emptions now strike the last group's disks too. Its checker accepts a lone shard of a stop that is in memory, or whose copy was given to a disk that hangs.
 
 ## The last host but one
 

@@ -104,6 +104,12 @@ fn a_rollback_is_judged_by_the_disks_that_hosts_had_at_its_decision() {
     assert_eq!(campaign(6_800_000_905_064..6_800_000_905_065, 1).failures, []);
 }
 
+/// The host that is asked for the copy has a disk that hangs, and another has had no signal yet.
+#[test]
+fn the_store_stands_in_for_a_copy_that_hangs_past_its_share_of_the_notice() {
+    assert_eq!(campaign(6_900_002_001_446..6_900_002_001_447, 1).failures, []);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..10 {
