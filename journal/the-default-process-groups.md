@@ -53,7 +53,8 @@ On 48 machines a killed worker's group of four [stayed out for 18.9 s](the-third
 | 8.3 | The group's first own batch |
 
 Nothing waits in vain, but the third row is all processor time, which four ranks on a crowded machine compete for. A group that is ready a moment after a commit loses a whole step.
-Much of that row was a mistake. Each of the model's 32 closures brought the values of all 32, so every new process hashed 1,024 tensors, or 256 MB in that benchmark. Each value is now described once.
+A part of that row was a mistake. Each of the model's 32 closures brought the values of all 32, so every new process hashed 1,024 tensors, or 256 MB in that benchmark. Each value is now described once.
+A profile had shown 0.7 s there, and now shows next to nothing. The row took 1.7 and 1.9 s before, and 1.1 and 1.6 s in two later runs with two groups.
 We have not run that change on 48 machines, so this explanation of the 19 s is an inference.
 
 We also guessed that a waiting process's early imports change the key of the script's checks, so that a restarted group would run all of them again. The keys were equal.
