@@ -71,6 +71,7 @@ To see where a step's time goes, read [the third table](the-third-table.md). To 
 | [The default process groups](the-default-process-groups.md) | Which runs get native groups, where a restart spends its time, and waits that follow from measurements. |
 | [One warm-up pass](one-warm-up-pass.md) | Each check of a script runs once for the job, and not in every process. |
 | [A faster replay](a-faster-replay.md) | Stored gradients are fetched ahead, and gathered over NCCL. |
+| [Replayed steps that share a round](steps-that-share-a-round.md) | Why the log was not what made a replay slow, and what kills, resyncs and restores cost now. |
 | [Pacing a return](pacing-a-return.md) | The run slows down for a group that could never catch up. |
 | [Restarting a sick process](restarting-a-sick-process.md) | A new process comes before any blame. |
 | **The step** | |
