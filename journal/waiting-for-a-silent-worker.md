@@ -38,6 +38,15 @@ A late abort, a worker that hears no leader and a mute link get the price itself
 
 A machine that is lost afterwards is evicted after 0.3 to 1.4 s where stalls were long, as before. Where they were short it takes 3.1 to 3.6 s, and 8.5 s after stalls of up to 6 s.
 
+We also stopped real PyTorch workers with SIGSTOP: five groups with passes of 0.3 s and a modelled connect of 1.5 s, and eight stalls of 0.5 to 2 s in 50 steps. Each figure is one run of a development build on four busy cores.
+
+| | Before | After | With no evictions |
+|---|--:|--:|--:|
+| Batches a second | 8.26 | 9.92 | 9.98 |
+
+An older check compares a run with evictions and one without, one after the other, and had failed on a busy machine. When other work ended between its two runs, it gave 28 and 34 batches a second, before and after this change, although nobody was evicted.
+Under a steady load it gave 34.0 and 33.9. So it can fail without any fault of the leader.
+
 ## What failed
 
 - **A mute link got the whole price.** The round was then redone first, which restarted the pings, and a step of 16 s waited for over 30 s. That wait now ends at half of `reduce_s`.
