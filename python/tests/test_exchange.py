@@ -308,8 +308,30 @@ def test_nccl_is_given_messages_only_for_partners(lane_of, monkeypatch):
 
     monkeypatch.setattr(messages, "_post", noting)
     monkeypatch.setattr(Collectives, "_launch", Mock(side_effect=AssertionError))
-    in_three_pods(lane_of).run_step()
+    (lane := in_three_pods(lane_of)).run_step()
+    used.clear()
+    lane.run_step()
     assert {peer for rank, peer in used if rank == 0} == {1, 2, 3, 6}
+
+
+@ONLY_ON_NCCL
+def test_nccl_connects_once_for_all_stages_and_for_the_survivors_of_a_loss(lane_of, monkeypatch):
+    if torch.cuda.device_count() < 9:
+        pytest.skip("it needs nine GPUs")
+    post, connected, connects = messages._post, set(), []
+
+    def noting(group, incoming, outgoing, tag):
+        own = group.rank()
+        ends = {(own, "from", it) for _, it in incoming} | {(own, "to", it) for _, it in outgoing}
+        connects.extend([own] * bool(ends - connected))
+        connected.update(ends)
+        return post(group, incoming, outgoing, tag)
+
+    monkeypatch.setattr(messages, "_post", noting)
+    (lane := with_incarnations(in_three_pods(lane_of))).run_step()
+    leave_out(lane, 4)
+    lane.run_step()
+    assert sorted(connects) == list(range(9))
 
 
 @ONLY_ON_NCCL

@@ -36,6 +36,10 @@ def test_a_worker_that_freezes_before_or_in_a_send_wakes_and_rejoins(cluster: Cl
     cluster.stop()
 
     assert lines(cluster.out / "inherited.jsonl") == [[True]] * len(MOMENTS)
+    assert_weights(cluster)
+
+
+def assert_weights(cluster: Cluster) -> None:
     means = [
         sum(gradient(step, it) for it in groups) / len(groups)
         for step, groups in cluster.commits().items()

@@ -10,6 +10,7 @@ Start with `averaging`, which follows one gradient from the backward pass to the
 - `norms`, by which a CPU clips the sum.
 - `checksums`, which find a bit that has flipped on the way.
 - `lane`, the collectives, on a `mesh` of connections. `messages` are those among partners only.
+- `greetings`, by which NCCL connects those while the groups train.
 - `probe`, which finds the broken path when a lane does not work.
 - `ports`, which finds the host whose port is dead or slow when an exchange is late.
 - `link_speeds`, which names the host whose link is only somewhat slow.
@@ -30,4 +31,5 @@ sent with what its loop left in `grad`, by `fingerprint`, and has sent again wha
 **All hosts of a lane launch their NCCL collectives in one order**, those inside their groups
 included. The order follows from what they have agreed on, and never from what one of them finds
 ready or connected. Otherwise two collectives could each wait behind the other in a hardware queue.
+Only `greetings` are exempt, and that module says why.
 """

@@ -9,6 +9,7 @@ launches nothing on a GPU, so it needs no place in the order of launches.
 
 import math
 from collections.abc import Callable, Collection, Hashable, Iterator, Sequence
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
@@ -75,11 +76,13 @@ class Lane:
         self.schedule: Schedule | None = None
         #: The generation of that exchange.
         self.finished_in: int | None = None
-        #: How long NCCL took to connect in a transfer, if that was its first use.
+        #: How long NCCL took to connect for the latest `greeting`.
         self.first_use_s = 0.0
+        #: Another thread launches this, and every later launch waits for it. See `greetings`.
+        self.greeting: Future[None] | None = None
         #: Whether `abort` has been called.
         self.is_aborted = False
-        self._is_on_gpu = device.type == "cuda"
+        self._device, self._is_on_gpu = device, device.type == "cuda"
         self._may_use_nccl = self._is_on_gpu and backends.uses_nccl
         self._unfinished: list[dist.Work] = []
         self._together: list[messages.AllToAll] | None = None
@@ -179,6 +182,7 @@ class Lane:
         sparse: Sparse | None = None,
     ) -> dist.Work | None:
         """If it is `sparse`, an `of` that is too short begins again after its end."""
+        self._follow_greeting()
         if sparse is not None or self.has_only_all_to_all:
             expected = expected or [len(into) // self.size] * self.size
             sent = sent or [len(of) // self.size] * self.size
@@ -200,6 +204,14 @@ class Lane:
             self._together = None
         if calls:
             self._send_messages(calls, Sparse())
+
+    def greet(self, senders: Collection[int], receivers: Collection[int]) -> None:
+        """Only for NCCL. It returns once that has connected, and has queued a word for each way."""
+        words = torch.zeros(1 + len(senders), dtype=torch.int32, device=self._device)
+        lengths = (
+            [int(rank in each) for rank in range(self.size)] for each in (senders, receivers)
+        )
+        self._send_messages([messages.AllToAll(words[1:], words[:1], *lengths)], Sparse())
 
     def all_reduce(self, tensor: Tensor, divides: bool = False) -> dist.Work | None:
         """The sum, or the average if it `divides`, which only NCCL can."""
@@ -268,6 +280,10 @@ class Lane:
         is_under_way = is_starting and self.has_met and not self._may_use_nccl
         return tunnel_of(self.peers[0], self._store_user) if is_under_way else None
 
+    def _follow_greeting(self) -> None:
+        if self.greeting is not None:
+            self.greeting.result()
+
     def _send_messages(self, calls: list[messages.AllToAll], sparse: Sparse) -> dist.Work | None:
         mesh = self._communicator
         assert mesh is not None
@@ -284,6 +300,7 @@ class Lane:
     ) -> dist.Work | None:
         assert self._communicator is not None
         assert not self.has_only_all_to_all
+        self._follow_greeting()
         with self._communicator.launching() as group:
             # Otherwise NCCL would run it on a stream from PyTorch's pool, at normal priority.
             options.asyncOp = not self.is_on_stream

@@ -11,6 +11,7 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Sequence
+from concurrent.futures import wait
 from functools import partial
 from typing import Protocol
 
@@ -21,6 +22,7 @@ from spareline import timeouts
 from spareline._native import Done, Peer, Roster
 from spareline.errors import RestartRequired
 from spareline.gradients.gradient import Gradient, Offer
+from spareline.gradients.greetings import Greetings
 from spareline.gradients.lane import Lane, Lanes
 from spareline.gradients.link_speeds import LinkSpeeds
 from spareline.gradients.passes import Settings
@@ -109,7 +111,7 @@ class Round:
         self.is_finished = False
         self.called_off_at: float | None = None
         # The backend would add in the wire's type.
-        is_ordered = roster.is_ordered or settings.wire_dtype != torch.float32
+        is_ordered = self._is_ordered = roster.is_ordered or settings.wire_dtype != torch.float32
         kind = OrderedExchange if is_ordered else BackendAllReduce
         # NCCL's own all-reduce connects no pairs.
         self._links = links if is_ordered or settings.buffer.device.type != "cuda" else None
@@ -131,14 +133,16 @@ class Round:
     def overlaps(self) -> bool:
         """Whether buckets leave during the pass. The whole lane gives the same answer.
 
-        On a GPU, a first round may begin at any point of a pass, and at another on each host. In a
-        replay, a host that computes several batches sends them when it has all. One that has no
-        batch in the sum has no places for a GPU's launches, but Gloo needs none.
+        On a GPU, a first round may begin at any point of a pass, and at another on each host. That
+        of a transfer leaves the pass to the `greetings`. In a replay, a host that computes several
+        batches sends them when it has all. One that has no batch in the sum has no places for a
+        GPU's launches, but Gloo needs none.
         """
         workers = self.roster.workers
         if self._buffer.device.type != "cuda":
             return len(set(workers)) == len(workers)
-        return sorted(workers) == list(range(self.lane.size)) and not self.is_first
+        is_usual = not (self.is_first or (self.roster.is_transfer_due and self.lane.is_on_stream))
+        return is_usual and sorted(workers) == list(range(self.lane.size))
 
     @property
     def keeps_places(self) -> bool:
@@ -154,6 +158,11 @@ class Round:
 
     def unsent(self) -> list[int]:
         return list(self._unsent)
+
+    def greet(self, greetings: Greetings) -> None:
+        """Call this before the first `send` that follows the pass."""
+        if self.is_first and self._is_ordered and self._buffer.device.type == "cuda":
+            self._launch(partial(greetings.before_exchange, self.lane, self.roster.allotment))
 
     def send(self, index: int, offers: Sequence[Offer], *, is_guess: bool) -> None:
         is_last = len(self._unsent) == 1
@@ -176,9 +185,9 @@ class Round:
             is_usual = self.roster.workers == list(range(self.lane.size))
             links, step = self._links if is_usual else None, self.roster.round[2]
             word = links.word(self.lane, self.roster.allotment, step) if links else None
-            wait = self.reduction.start_report(gradients, wish, word)
+            wait_for_report = self.reduction.start_report(gradients, wish, word)
             self.has_launched_all = True
-            report = wait()
+            report = wait_for_report()
             if links and not report.stale:
                 waited_s = time.monotonic() - (self.confirmed_at or time.monotonic())
                 usual_s = None if self.is_first else waited_s
@@ -286,6 +295,7 @@ class Rounds:
         #: The hosts among which an exchange has stood still since the last one that finished.
         self._stood_still: str | None = None
         self._ports, self._links = PortWatch(settings, host), LinkSpeeds(settings)
+        self._greetings = Greetings(self._device)
         in_background("rosters", self._follow_rosters)
         if self._device.type == "cuda":
             in_background("exchange watchdog", self._watch)
@@ -324,11 +334,13 @@ class Rounds:
         round = self._announced
         if round is None or round.roster.round != roster.round:
             return None
+        self._wait_for_greeting(roster)
         round.confirmed_at = time.monotonic()
         self._ports.follow(round)
         if round.lane.is_connecting and not round.lane.is_untried_nccl:
             in_background("connect watch", partial(self._watch_gloos_connect, round))
-        return self._activate(round)
+        self._activate(round).greet(self._greetings)
+        return round
 
     def lane_of(self, roster: Roster) -> Lane | None:
         """The lane of this roster's round, unless that is over."""
@@ -339,7 +351,8 @@ class Rounds:
     def next_lane(self, roster: Roster) -> Lane | None:
         """The lane for this roster's transfer, unless that has been cancelled."""
         self.wait_for(lambda _: self._lanes.following(roster) is not None)
-        return self._lanes.following(roster)
+        with self._changed:
+            return self._greet_next_lane(roster)
 
     def connect_limit_s(self, lane: Lane) -> float:
         """How long NCCL may take to start this lane's communicator, or to connect it."""
@@ -393,6 +406,24 @@ class Rounds:
         self._worker.close()
         self._settings.buffer.close()
 
+    def _greet_next_lane(self, roster: Roster) -> Lane | None:
+        lane = self._lanes.following(roster)
+        if lane is not None and roster.is_transfer_due:
+            self._greetings.before_transfer(lane, roster)
+        return lane
+
+    def _wait_for_greeting(self, roster: Roster) -> None:
+        """The exchange must not be queued before it. If it takes too long, the transfer fails."""
+        lane = self._lanes.following(roster) if roster.is_transfer_due else None
+        if lane is None or lane.greeting is None:
+            return
+        limit_s = min(self.connect_limit_s(lane), timeouts.TRANSFER_CONNECT_MAX_S)
+        deadline = time.monotonic() + limit_s
+        while not (lane.is_aborted or wait([lane.greeting], _POLL_S).done):
+            self.host.count_collective()
+            if time.monotonic() > deadline:
+                lane.abort("it did not connect in time")
+
     def _activate(self, round: Round) -> Round:
         former, self._active = self._active, round
         if former is not None and former is not round and not former.is_finished:
@@ -445,11 +476,13 @@ class Rounds:
         )
         # A round that loads a stored sum has no workers. Its lane stays open for later rounds.
         if is_new and lane is not None and roster.workers:
+            self._greetings.before_pass(lane)
             self._announce(
                 Round(roster, lane, self._settings, self._worker, self.host, self._links)
             )
         elif is_new or (self._announced is not None and self._announced.lane is not lane):
             self._announce(None)
+        self._greet_next_lane(roster)
         self._roster, self._lane = roster, lane
         self._changed.notify_all()
 
@@ -483,8 +516,9 @@ class Rounds:
         latest, moved_at = None, 0.0
         while not (self._is_closed or exiting.wait(_POLL_S)):
             round, now = self._active, time.monotonic()
+            is_greeting = self._greetings.may_hold_up_pass
             if round is None or round.is_finished:
-                self.host.set_waiting_for_lane(False)
+                self.host.set_waiting_for_lane(is_greeting)
                 continue
             round.lane.abort_on_error()
             passed = round.reduction.progress.poll()
@@ -494,7 +528,8 @@ class Rounds:
                 round.note_movement(now)
             # A GPU that an abort does not free is hung, and has only itself to blame.
             is_excused = round.called_off_at is None or now < round.called_off_at + timeouts.ABORT_S
-            self.host.set_waiting_for_lane(passed % 2 == 1 and not has_moved and is_excused)
+            is_waiting = passed % 2 == 1 and not has_moved and is_excused
+            self.host.set_waiting_for_lane(is_waiting or is_greeting)
             if round.called_off_at is None and round.confirmed_at is not None:
                 self._watch_exchange(round, now - max(moved_at, round.confirmed_at), has_moved)
 

@@ -4,13 +4,13 @@ The log names the round. Each participant sends after that round's exchange and 
 of its other collectives have been launched by then, and no update can begin. So the transfer needs
 no place in the schedule, and no snapshot. It has four parts:
 
-1. A header from every host to every other, which also makes NCCL connect each pair.
+1. A header from each sender.
 2. From the first sender, a shard with all that is not a parameter or its optimizer state.
 3. Those tensors, of which each sender has an equal share.
 4. The sum, shared likewise.
 
-If the lane adds up in stages, only the receivers' partners send, and a header goes only to a host's
-partners and between senders and receivers.
+If the lane adds up in stages, only the receivers' partners send. Nothing goes back to a sender,
+because the `greetings` have connected only one direction so far.
 
 All bytes pass through the exchange's scratch memory, so a transfer needs none of its own. A
 receiver copies them on only once their collective has succeeded. So neither the garbage of an
@@ -32,6 +32,7 @@ from torch import Tensor
 from spareline import timeouts
 from spareline._native import Allotment, Bytes
 from spareline.encoding.tensors import as_bytes, as_memory
+from spareline.gradients.greetings import senders_of
 from spareline.gradients.lane import Lane, Sparse
 from spareline.gradients.rounds import Host
 from spareline.gradients.stream import record_event, wait_for_device
@@ -73,15 +74,7 @@ class Transfer:
     ) -> None:
         self._lane, self._buffer, self._host = lane, buffer, host
         self._receivers = sorted(receivers)
-        self._senders = [rank for rank in range(lane.size) if rank not in receivers]
-        #: The ranks with which this host exchanges a header, and itself.
-        self._partners, self._sparse = set(range(lane.size)), None
-        if allotment is not None and allotment.is_staged:
-            near = {rank for each in receivers for rank in allotment.partners(each)}
-            self._senders = [rank for rank in self._senders if rank in near] or self._senders
-            self._partners, self._sparse = {lane.rank, *allotment.partners(lane.rank)}, Sparse()
-            if lane.rank in self._senders or lane.rank in receivers:
-                self._partners.update(self._senders if lane.rank in receivers else receivers)
+        self._senders = senders_of(receivers, allotment or Allotment(lane.size, range(lane.size)))
         self._is_connecting = True
         self._connect_limit_s = min(connect_limit_s, timeouts.TRANSFER_CONNECT_MAX_S)
 
@@ -90,10 +83,13 @@ class Transfer:
             self._lane.wait_until_connected()
 
     def send(self, state: State, digest: int) -> None:
+        if self._lane.rank not in self._senders:
+            # The next generation takes this lane only if it has failed on no host.
+            return self._lane.check()
         with self._watched():
             is_first, tensors = self._lane.rank == self._senders[0], state.large_tensors()
             outline = as_memory(state.outline()).copy() if is_first else np.empty(0, np.uint8)
-            header = self._share(_Header(digest, len(outline), _size_bytes(tensors)))
+            self._send_header(header := _Header(digest, len(outline), _size_bytes(tensors)))
             self._move([torch.from_numpy(outline)], header.outline_bytes, self._senders[:1])
             self._move(tensors, header.tensor_bytes, self._senders)
             self._move([total := self._buffer.staged()], len(total), self._senders)
@@ -101,7 +97,7 @@ class Transfer:
     def receive(self, state: State) -> Received:
         """Overwrites `state`, of which only a part may be new after a failure."""
         with self._watched():
-            header = self._share(_Header())
+            header = self._receive_header()
             outline = np.empty(header.outline_bytes, np.uint8)
             self._move([torch.from_numpy(outline)], header.outline_bytes, self._senders[:1])
 
@@ -118,20 +114,24 @@ class Transfer:
         state_bytes = header.outline_bytes + header.tensor_bytes
         return Received(header.digest, state_bytes, self._buffer.hand_over(is_staged=False))
 
-    def _share(self, own: _Header) -> _Header:
-        """The first sender's header, for those who need it. The senders' states must not differ."""
-        partners, row = sorted(self._partners), np.array(own, np.uint64).view(np.int64)
-        self._lane.reach(partners)
-        outgoing = torch.from_numpy(np.tile(row, len(partners))).to(self._buffer.device)
-        incoming = torch.zeros_like(outgoing)
-        lengths = [len(row) * (rank in self._partners) for rank in range(self._lane.size)]
-        self._all_to_all(incoming, outgoing, lengths, lengths)
-        rows = incoming.cpu().numpy().view(np.uint64).reshape(len(partners), -1).tolist()
-        by_rank = {rank: _Header(*row) for rank, row in zip(partners, rows, strict=True)}
-        headers = [by_rank[rank] for rank in partners if rank not in self._receivers]
+    def _send_header(self, header: _Header) -> None:
+        self._lane.reach(self._receivers)
+        row = torch.from_numpy(np.array(header, np.uint64).view(np.int64)).to(self._buffer.device)
+        sizes = [len(row) * (rank in self._receivers) for rank in range(self._lane.size)]
+        self._all_to_all(row[:0], row, [0] * len(sizes), sizes)
+
+    def _receive_header(self) -> _Header:
+        """The first sender's. The senders' states must not differ."""
+        self._lane.reach(self._senders)
+        length = len(_Header._fields)
+        sizes = [length * (rank in self._senders) for rank in range(self._lane.size)]
+        rows = torch.zeros(sum(sizes), dtype=torch.int64, device=self._buffer.device)
+        self._all_to_all(rows, rows[:0], sizes, [0] * len(sizes))
+        words = rows.cpu().numpy().view(np.uint64).reshape(-1, length)
+        headers = [_Header(*row) for row in words.tolist()]
         if len({(each.digest, each.tensor_bytes) for each in headers}) > 1:
             raise PeerLostError("the senders have different states")
-        return by_rank.get(self._senders[0], own)
+        return headers[0]
 
     def _move(self, tensors: Sequence[Tensor], size_bytes: int, senders: Sequence[int]) -> None:
         """Copies the tensors to all receivers, in windows of which each sender has a share."""
@@ -161,10 +161,7 @@ class Transfer:
     def _all_to_all(self, into: Tensor, of: Tensor, expected: list[int], sent: list[int]) -> None:
         lane = self._lane
         lane.wait_until_connected()
-        began_at = time.monotonic()
-        work = lane.all_to_all(into, of, expected, sent, self._sparse)
-        if self._is_connecting:
-            lane.first_use_s = time.monotonic() - began_at
+        work = lane.all_to_all(into, of, expected, sent, Sparse())
         self._is_connecting = False
         lane.wait(work)
         wait_for_device(record_event(self._buffer.device), lane.check)

@@ -178,7 +178,11 @@ ncclResult_t launch(Kernel kernel) {
     std::vector<Message> messages;
     std::vector<std::pair<std::string, std::string>> ends;
     for (const Transfer& transfer : kernel.transfers) {
-      ends.push_back(messages.emplace_back(communicator, transfer).ends());
+      const Message& message = messages.emplace_back(communicator, transfer);
+      // A rank's send to itself needs no connection (enqueue.cc, p2pTaskAppend).
+      if (transfer.kind == Transfer::kCollective || transfer.peer != communicator.rank) {
+        ends.push_back(message.ends());
+      }
     }
     if (ncclResult_t error = communicator.connect(ends)) return error;
     const Node node = [kernel, messages] {

@@ -51,6 +51,10 @@ impl Allotment {
         self.0.partners(rank)
     }
 
+    fn partners_through_a_loss(&self, py: Python<'_>, rank: usize) -> Vec<usize> {
+        py.detach(|| self.0.partners_through_a_loss(rank))
+    }
+
     #[getter]
     fn is_staged(&self) -> bool {
         self.0.is_staged()

@@ -33,6 +33,8 @@ pub struct Roster {
     next_generation: u64,
     /// The ranks in `lane` that are to receive the state, each with its group.
     receivers: BTreeMap<usize, u32>,
+    /// Whether they receive it in this round.
+    is_transfer_due: bool,
     /// If there are receivers, the allotment that `lane` is expected to have.
     next_allotment: Option<Allotment>,
     /// Unless the host needs the whole sum: the start and the end of each range of bytes that it
@@ -82,6 +84,7 @@ impl Roster {
             connected_in: round.connected_in.0,
             next_generation: round.next_generation.0,
             receivers: receivers.map(|(rank, group)| (rank, group.0)).collect(),
+            is_transfer_due: round.transfer.as_ref().is_some_and(|it| it.is_due),
             next_allotment,
             stripe: stripe.as_ref().map(|it| it.iter().flat_map(|it| [it.start, it.end]).collect()),
         }
@@ -121,6 +124,7 @@ impl Roster {
             connected_in,
             next_generation,
             receivers,
+            is_transfer_due: false,
             next_allotment: None,
             stripe,
         })

@@ -1,6 +1,9 @@
 //! What one host sends, receives and adds in each stage of the exchange of one slice.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::tree::{Allotment, Level};
 
@@ -82,6 +85,24 @@ impl Allotment {
         };
         let others = (0..self.hosts()).filter(|&it| it != rank);
         others.filter(|&other| stages.iter().any(|it| is_partner(other, it))).collect()
+    }
+
+    /// As [`Self::partners`], if each host has one gradient, with those that the loss of any one
+    /// other host would bring. That moves the ranges of the lost host's zones.
+    pub fn partners_through_a_loss(&self, rank: usize) -> Vec<usize> {
+        let zone = |host: usize| {
+            let names = self.staged[1..].iter().map(|it| it.of_hosts[host].to_string());
+            Vec::from_iter(names).join("/")
+        };
+        let zones = Vec::from_iter((0..self.hosts()).map(zone));
+        let without = |lost: usize| {
+            let left = Vec::from_iter((0..self.hosts()).filter(|&it| it != lost || it == rank));
+            let hosts = Vec::from_iter(left.iter().map(|&it| zones[it].as_str()));
+            let smaller = Self::new(&hosts, &Vec::from_iter(hosts.iter().copied().enumerate()));
+            let partners = smaller.partners(rank - usize::from(lost < rank));
+            partners.into_iter().map(move |it| left[it])
+        };
+        Vec::from_iter(BTreeSet::from_iter((0..self.hosts()).flat_map(without)))
     }
 
     /// `start_of` says where a part begins. It must depend only on the fraction, and never fall.

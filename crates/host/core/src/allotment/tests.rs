@@ -175,6 +175,34 @@ fn without_zones_each_host_adds_one_range_of_all_gradients_in_ascending_order() 
 }
 
 #[test]
+fn the_loss_of_one_host_brings_no_partner_that_was_not_foreseen() {
+    let pods = Vec::from_iter((0..48).map(|it| format!("pod{}", it / 6)));
+    let teams = Zones::in_teams((0..192).map(|it| (GroupId(it), "")));
+    let teams = Vec::from_iter((0..192).map(|it| teams.of(GroupId(it)).to_owned()));
+    let uneven = ["e/1", "e/1", "e/2", "w/1", "w/1", "w/1", "x"].map(str::to_owned).to_vec();
+    for (zones, most) in [(pods, 35), (teams, 50), (uneven, 6)] {
+        let among = |ranks: &[usize]| {
+            let hosts = Vec::from_iter(ranks.iter().map(|&it| zones[it].as_str()));
+            Allotment::new(&hosts, &Vec::from_iter(hosts.iter().copied().enumerate()))
+        };
+        let all = Vec::from_iter(0..zones.len());
+        let whole = among(&all);
+        let foreseen = Vec::from_iter(all.iter().map(|&it| whole.partners_through_a_loss(it)));
+        for (rank, partners) in foreseen.iter().enumerate() {
+            assert!(partners.iter().all(|&it| foreseen[it].contains(&rank)));
+        }
+        for lost in (0..=zones.len()).step_by(1 + zones.len() / 50) {
+            let left = Vec::from_iter(all.iter().copied().filter(|&it| it != lost));
+            let smaller = among(&left);
+            for (nth, &rank) in left.iter().enumerate() {
+                assert!(smaller.partners(nth).iter().all(|&it| foreseen[rank].contains(&left[it])));
+            }
+        }
+        assert!(foreseen.iter().all(|it| it.len() <= most));
+    }
+}
+
+#[test]
 fn no_host_of_a_large_run_has_more_than_a_few_dozen_partners() {
     for (groups, absent, most) in
         [(48, 0, 19), (48, 1, 22), (192, 2, 34), (480, 0, 38), (480, 5, 48)]
