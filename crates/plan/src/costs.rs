@@ -2,13 +2,13 @@
 //!
 //! | Event | Everyone waits for | Its group is out for |
 //! |---|---|---|
-//! | A worker crashes | `reconnect_s`, which begins only after the pass, and the exchange if that had begun | the spare's warm-up and `warmup_passes`, `rendezvous_s`, the resync and `rejoin_steps`; with native process groups, also `start_s` |
+//! | A worker crashes | an exchange that no pass hides; if a bucket had left, also `reconnect_s`, which begins only after the pass | the spare's warm-up and `warmup_passes`, `rendezvous_s`, the resync and `rejoin_steps`; with native process groups, also `start_s` |
 //! | It falls silent | that, and `silence_s` less what was left of the step | that, after `grace_s` |
 //! | It hangs | the longest of `hang_s`, `hang_steps` and what its group's eviction would cost | that, after it is noticed |
 //! | It is slow | `slow_steps` slow steps, or two hangs if it is that slow; if it is not worth evicting, slow steps until they have cost as much as a swap | that, after it is noticed |
 //! | It is late once | the delay; or, if that exceeds the limit for a hang, the limit and `reconnect_s` | the delay, the resync and `rejoin_steps` |
 //! | A link to a peer breaks | four thirds of `link_timeout_s` | that, after it is noticed |
-//! | A group returns | the transfer at `transfer_fraction` of `link_gbit`, and half of `reconnect_s`; nothing if that copy would be too slow, and chunks serve | `check_steps`, for which all wait with a `"constant"` batch |
+//! | A group returns | the transfer at `transfer_fraction` of `link_gbit`, two exchanges that no pass hides, and twice what half of `reconnect_s` takes beyond a step; nothing if that copy would be too slow, and chunks serve | `check_steps`, for which all wait with a `"constant"` batch |
 //! | The leader falls silent | `failover_s`; a crash costs nothing | |
 //! | Most coordinators are down | their return, and `gate_s` if they were restarted | |
 //! | A lane is lost | the processes' start, the load, and the replay from the newest checkpoint | |
@@ -47,8 +47,11 @@ pub struct Costs {
     pub gate_s: f64,
     /// The time in which the remaining groups abort their communicators and connect new ones.
     pub reconnect_s: f64,
-    /// The fraction of the evictions after which the remaining groups must connect anew.
+    /// The fraction of the evictions after which they must do that though no bucket had left.
     pub reconnect_fraction: f64,
+    /// Whether a returning group connects while the others train. If not, all wait for half of
+    /// `reconnect_s`.
+    pub connects_beside_pass: bool,
     /// The passes that a new process runs before it may join.
     pub warmup_passes: f64,
     /// The time in which a group with a new host connects its own communicators.
@@ -80,6 +83,7 @@ impl Default for Costs {
             gate_s: 1.4,
             reconnect_s: 4.0,
             reconnect_fraction: 1.0,
+            connects_beside_pass: false,
             warmup_passes: 1.0,
             rendezvous_s: 30.0,
             rejoin_steps: 1.0,

@@ -81,7 +81,7 @@ impl Plan {
     }
 
     /// A gradient is final only in the last micro-batch, so no earlier one can hide its way.
-    fn last_backward_s(&self) -> f64 {
+    pub(crate) fn last_backward_s(&self) -> f64 {
         BACKWARD_FRACTION * self.cluster.step_s / f64::from(self.cluster.microbatches)
     }
 

@@ -22,15 +22,23 @@ impl Plan {
         self.all_reduce_s() + parts.total_s() - parts.passes_s
     }
 
-    /// What the groups that remain after an eviction spend on connecting, on average.
-    fn reconnect_s(&self) -> f64 {
-        self.costs.reconnect_fraction * self.costs.reconnect_s
+    /// What the remaining groups lose on average if an eviction comes with so much of the step left.
+    fn reconnect_s(&self, left_s: f64) -> f64 {
+        let Costs { reconnect_s, reconnect_fraction, .. } = self.costs;
+        let has_sent = left_s <= self.last_backward_s() + self.step_parts().total_s();
+        let fraction = if has_sent { 1.0 } else { reconnect_fraction };
+        fraction * reconnect_s + (1.0 - fraction) * self.overlap_s()
+    }
+
+    /// What a round loses if it exchanges only after the pass, as a lane's first does.
+    fn overlap_s(&self) -> f64 {
+        self.ordered_exchange_s().min(self.last_backward_s())
     }
 
     /// What the whole run loses if one group leaves, and is back so much later.
     fn change_s(&self, out_s: f64) -> f64 {
         let missed_s = (out_s + self.resync_s() + self.rejoin_s()) / f64::from(self.cluster.groups);
-        self.reconnect_s() + self.return_s() + missed_s
+        self.costs.reconnect_s + self.return_s() + missed_s
     }
 
     /// How late a host may be before its group is fenced, which loses about two of its steps.
@@ -38,8 +46,9 @@ impl Plan {
         let steps = self.costs.hang_steps.max(2.0 / f64::from(self.cluster.groups));
         let limit_s = self.costs.hang_s.max(steps * self.period_s());
         if self.costs.weighs_evictions {
-            limit_s
-                .max(self.change_s(0.0).min(STALL_MAX_S - self.reconnect_s() - self.exchange_s()))
+            limit_s.max(
+                self.change_s(0.0).min(STALL_MAX_S - self.costs.reconnect_s - self.exchange_s()),
+            )
         } else {
             limit_s
         }
@@ -98,7 +107,8 @@ impl Plan {
     /// so the rest of the pass hides none of that.
     pub(crate) fn stall_s(&self, kind: Kind, left_s: f64) -> f64 {
         let detection_s = self.detection_s(kind, left_s);
-        let redone_s = (detection_s + self.exchange_s()).max(left_s) + self.reconnect_s();
+        let redone_s =
+            (detection_s + self.exchange_s()).max(left_s) + self.reconnect_s(left_s - detection_s);
         // A stand-in begins the lost group's pass once it has finished its own.
         let stand_in_s = match self.cluster.global_batch {
             GlobalBatch::Elastic => 0.0,
@@ -149,13 +159,18 @@ impl Plan {
 
     /// How long all groups wait for a transfer to a returning one, if that gets the state so.
     ///
-    /// The sum travels with the slice. Before the copy the new communicator connects each pair,
-    /// which is taken to be half of a reconnect.
+    /// The sum travels with the slice. To connect each pair of the new communicator is taken to be
+    /// half of a reconnect, even if that is for one direction only.
     pub(crate) fn transfer_s(&self) -> Option<f64> {
         let link_gb_s = self.costs.transfer_fraction * self.cluster.link_gbit / 8.0;
         let copy_s = (self.cluster.slice_gb() + self.cluster.gradient_gb()) / link_gb_s;
         let limit_s = Timeouts::default().transfer.as_secs_f64().max(self.period_s());
-        (copy_s <= limit_s).then_some(copy_s + self.costs.reconnect_s / 2.0)
+        let connect_s = self.costs.reconnect_s / 2.0;
+        let wait_s = match self.costs.connects_beside_pass {
+            true => 2.0 * ((connect_s - self.cluster.step_s).max(0.0) + self.overlap_s()),
+            false => connect_s,
+        };
+        (copy_s <= limit_s).then_some(copy_s + wait_s)
     }
 
     /// The steps of a returning group's check for which all wait, and those that only it misses.

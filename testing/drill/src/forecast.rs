@@ -54,6 +54,7 @@ impl Scenario {
         // Simulated hosts keep their connections open, resync in chunks, and are not checked.
         let mut costs = Costs {
             reconnect_s: 0.0,
+            reconnect_fraction: 1.0,
             rendezvous_s: 0.0,
             transfer_fraction: 0.0,
             check_steps: 0.0,

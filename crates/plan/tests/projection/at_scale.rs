@@ -99,13 +99,18 @@ fn proxies_forgo_the_fast_kernels_and_native_groups_restart_after_a_fault() {
 
 #[test]
 fn the_rest_of_the_pass_hides_none_of_a_reconnect() {
-    let stall_s = |keys| {
+    let stall_s = |keys: &str| {
         let projection = Projection::new(plan_with(small(), keys), &[fault(Kind::Crash, 500.0)]);
         let losses = projection.unwrap().outcomes.remove(0).spareline.losses;
         1000.0 * losses.get(&Loss::Stalls).unwrap_or(&0.0)
     };
     assert_near(stall_s("cluster.step_s=100 costs.reconnect_s=4"), 4.0, 1e-6);
-    assert_near(stall_s("costs.reconnect_s=4 costs.reconnect_fraction=0.25"), 1.0, 1e-6);
+    let standing = "costs.reconnect_s=4 costs.reconnect_fraction=0.25";
+    assert_near(stall_s(&format!("cluster.step_s=100 {standing}")), 1.0, 1e-6);
+    // A hang shows only when the others have sent their buckets.
+    let hang_s = |keys| lost_s(keys, fault(Kind::Hang, 500.0))[0];
+    assert!(hang_s(standing) > hang_s("costs.reconnect_s=0") + 2.0);
+    assert_near(hang_s(standing), hang_s("costs.reconnect_s=4"), 1e-6);
 }
 
 #[test]

@@ -20,6 +20,7 @@ fn small() -> Plan {
                     checkpoint_every_steps = 10, stored_sums = 'off' }
         costs = { rejoin_steps = 2, reconnect_s = 0, rendezvous_s = 0, transfer_fraction = 0, \
                   check_steps = 0, warmup_passes = 0, reconnect_fraction = 1, \
+                  connects_beside_pass = false, \
                   weighs_evictions = false, swaps_slow_hosts = false }";
     Plan { days: 1000.0 / DAY_S, overhead: Overhead::of(0.0), ..Plan::parse(text).unwrap() }
 }
@@ -59,6 +60,19 @@ fn a_transfer_costs_its_group_a_further_step_and_all_groups_a_wait() {
         Projection::new(plan, &[crash(10.0, slot, 100.0)]).unwrap().share_of_plain
     });
     assert_near(in_chunks - by_transfer, (1.0 / 4.0 + 0.25) / 1000.0, 1e-8);
+}
+
+#[test]
+fn two_passes_each_hide_a_step_of_a_returning_groups_connect() {
+    let [none, short, long] = [0.0, 2.0, 3.0].map(|reconnect_s| {
+        let (mut plan, slot) = (small(), Target::Slot("g1r2".parse().unwrap()));
+        let costs = &mut plan.costs;
+        (costs.transfer_fraction, costs.reconnect_fraction) = (1.0, 0.0);
+        (costs.reconnect_s, costs.connects_beside_pass) = (reconnect_s, true);
+        Projection::new(plan, &[crash(10.5, slot, 100.0)]).unwrap().share_of_plain
+    });
+    assert_near(none - short, 0.0, 1e-8);
+    assert_near(none - long, 2.0 * 0.5 / 1000.0, 1e-8);
 }
 
 #[test]
