@@ -115,7 +115,7 @@ const ROWS: &[Row] = rows! {
     costs.failover_s: Measured, None, "scenarios/pauses.toml";
     costs.gate_s: Measured, None, "scenarios/pauses.toml";
     costs.reconnect_s: Assumed, Some([1.0, 12.0]), "NVIDIA measured 3.5 s among 32 to 64 GPUs";
-    costs.reconnect_fraction: Measured, None, "every change of the groups connects all of them anew";
+    costs.reconnect_fraction: Assumed, Some([0.0, 1.0]), "another group is out, so new partners connect";
     costs.warmup_passes: Measured, Some([1.0, 2.0]), "counted; two if the second pass compiles";
     costs.rendezvous_s: Assumed, Some([15.0, 45.0]), "NCCL, with 512 ranks";
     costs.rejoin_steps: Measured, None, "scenarios/one-group.toml";

@@ -6,6 +6,7 @@ use crate::{Cluster, Plan, Preset, ProcessGroups};
 
 const IN_PROPORTION: &str = "the reference cluster's rate for each accelerator";
 const ONE_VM: &str = "real leads and scripted hosts of this shape, on one VM";
+const OFTEN_OUT: &str = "for so much of the time another group is out";
 const FAT_PODS: &str = "milder than the reference cluster's pods";
 
 const SHORT_STEPS: &[Figure] = &[
@@ -16,6 +17,7 @@ const SHORT_STEPS: &[Figure] = &[
     ("faults.domains_per_day", 0.75, Assumed, None, IN_PROPORTION),
     ("faults.slow_per_day", 20.0, Assumed, None, IN_PROPORTION),
     ("faults.delays_per_day", 500.0, Assumed, None, IN_PROPORTION),
+    ("costs.reconnect_fraction", 0.4, Assumed, Some([0.0, 1.0]), OFTEN_OUT),
     ("overhead.commit_s", 0.031, Measured, Some([0.007, 0.065]), ONE_VM),
 ];
 
@@ -25,6 +27,7 @@ const MANY_GROUPS: &[Figure] = &[
     ("faults.domains_per_day", 1.5, Assumed, None, IN_PROPORTION),
     ("faults.slow_per_day", 40.0, Assumed, None, IN_PROPORTION),
     ("faults.delays_per_day", 1000.0, Assumed, None, IN_PROPORTION),
+    ("costs.reconnect_fraction", 0.6, Assumed, Some([0.0, 1.0]), OFTEN_OUT),
     ("overhead.commit_s", 0.047, Measured, Some([0.007, 0.228]), ONE_VM),
     ("costs.reconnect_s", 6.0, Assumed, Some([3.0, 40.0]), "nobody has timed NCCL with 479 peers"),
 ];
