@@ -66,6 +66,7 @@ To see where a step's time goes, read [the third table](the-third-table.md). To 
 | [Stages side by side](stages-side-by-side.md) | One launch on NCCL carries a stage of each of several slices, so all links work at once. |
 | [A group in one zone](a-group-in-one-zone.md) | Each group is formed inside one pod, and borrowed ranks go back. |
 | [Survivors keep their connections](survivors-keep-their-connections.md) | A fault needs no new communicator if no gradient was on its way. |
+| [Connecting beside the pass](connecting-beside-the-pass.md) | NCCL connects a returning group one way in each of two rounds, while the others train. |
 | [A connect is progress](a-connect-is-progress.md) | Why one kill stopped 192 groups. |
 | [Native process groups](native-process-groups.md) | PyTorch's own collectives, at the price of restarting a broken group. |
 | [CUDA graphs and fast kernels](graphs-and-fast-kernels.md) | Graphs of a whole pass, hangs inside libraries, and a next process that has already imported PyTorch. |
