@@ -62,9 +62,10 @@ impl Plan {
             && self.buckets() > self.stages().count() as f64
     }
 
-    /// A constant batch adds by the groups' numbers, which are taken to be unrelated to the zones.
+    /// A constant batch is taken to have `groups_per_zone`, which serves only one level of zones.
     pub(crate) fn adds_by_zone(&self) -> bool {
-        self.network.zones && self.cluster.global_batch != GlobalBatch::Constant
+        let is_constant = self.cluster.global_batch == GlobalBatch::Constant;
+        self.network.zones && !(is_constant && self.stages().count() > 2)
     }
 
     pub(crate) fn round_trip_s(&self) -> f64 {

@@ -38,7 +38,9 @@ fn a_pods_uplink_carries_every_block_without_zones_and_one_partial_sum_with_them
     let plain_s = 2.0 * 47.0 / 48.0 * 4.0 / 50.0;
     assert_near(wait_s("network.zones=false"), 10.5 * 4.0 / 100.0 - plain_s, 1e-9);
     assert_near(wait_s(""), 2.0 * 5.0 / 6.0 * 4.0 / 50.0 + 1.75 * 4.0 / 100.0 - plain_s, 1e-9);
-    assert_eq!(wait_s("cluster.global_batch=constant"), wait_s("network.zones=false"));
+    assert_eq!(wait_s("cluster.global_batch=constant"), wait_s(""));
+    let in_sites = "cluster.global_batch=constant network.sites=2";
+    assert_eq!(wait_s(in_sites), wait_s("network.zones=false network.sites=2"));
     assert_near(wait_s("network.groups_per_pod=0"), 0.0, 1e-9);
 }
 
