@@ -63,6 +63,7 @@ To see where a step's time goes, read [the third table](the-third-table.md). To 
 | [One sync for a commit](one-sync-for-a-commit.md) | A coordinator syncs a redo file once before it answers, and workers avoid full garbage collections. |
 | [Adding up zone by zone](adding-up-zone-by-zone.md) | An exchange in stages, for pods and sites. |
 | [A worker talks only with its partners](only-partners.md) | A large run adds up in teams, so a worker connects to a few dozen others at most. |
+| [A constant batch in zones](a-constant-batch-in-zones.md) | Blocks of consecutive batches are added first, and start in one zone. |
 | [Stages side by side](stages-side-by-side.md) | One launch on NCCL carries a stage of each of several slices, so all links work at once. |
 | [A group in one zone](a-group-in-one-zone.md) | Each group is formed inside one pod, and borrowed ranks go back. |
 | [Survivors keep their connections](survivors-keep-their-connections.md) | A fault needs no new communicator if no gradient was on its way. |

@@ -1,4 +1,4 @@
-"""Groups add up within their zones first, unless the global batch is constant."""
+"""Groups add up within their zones first. With a constant global batch, their numbers decide."""
 
 import json
 
@@ -42,6 +42,13 @@ def test_the_bits_of_a_constant_batch_do_not_depend_on_where_its_groups_are(clus
     cluster.launch(options, CONSTANT_SCRIPT, cluster.out, *ZONED.split(), "--steps=8")
     cluster.finish()
     torch.testing.assert_close(cluster.export(), export_without_zones(cluster), rtol=0, atol=0)
+
+
+def test_no_fault_changes_a_bit_of_a_constant_batch_in_zones(cluster: Cluster, monkeypatch):
+    """Stand-ins compute the batches of another zone, and the replay computes each step again."""
+    monkeypatch.setattr("twins.GROUPS", 4)
+    options = "--set groups_per_zone=2 --set stored_sums=off"
+    strike_and_compare(cluster, "constant", "function --zones a,b,b,a", "kill blackout", options)
 
 
 @pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no GPU")

@@ -49,12 +49,16 @@ class Twins:
         self.compare(self.cluster)
 
     def compare(self, struck: Cluster) -> None:
-        """Under `constant` the twin has the default setting, which must give the same bits."""
+        """Under `constant` the twin has the default setting, which must give the same bits.
+
+        With `groups_per_zone` it cannot.
+        """
         (folder := struck.out / "twin").mkdir()
         twin, is_exact = Cluster(folder), self._mode == "constant"
         totals = json.loads((struck.out / "totals.json").read_text())
         try:
-            setting = "" if is_exact else f"--set global_batch={self._mode}"
+            is_default = is_exact and "groups_per_zone" not in self._options
+            setting = "" if is_default else f"--set global_batch={self._mode}"
             self._launch(twin, f"--min-groups {GROUPS} {setting}", f"--steps={totals['steps']}")
             twin.finish()
         finally:

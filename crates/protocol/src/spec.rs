@@ -68,6 +68,9 @@ pub struct RunSpec {
     pub reduction: Reduction,
     /// What becomes of the batches of groups that are absent.
     pub global_batch: GlobalBatch,
+    /// With a constant global batch, so many consecutive batches are added up first, and their groups
+    /// start in one zone. With 0, the sum ignores zones.
+    pub groups_per_zone: u32,
     /// Whether a job that is started after an operator's stop resumes the run. If not, only
     /// `spareline resume` does.
     pub new_hosts_resume: bool,
@@ -205,6 +208,7 @@ impl Default for RunSpec {
             stored_sums: StoredSumsMode::Auto,
             reduction: Reduction::Auto,
             global_batch: GlobalBatch::Elastic,
+            groups_per_zone: 0,
             new_hosts_resume: true,
             relays: None,
             bad_coordinator_disks: None,
@@ -284,6 +288,11 @@ impl RunSpec {
                      is a multiple of it"
                 ),
             )
+        } else if self.groups_per_zone > 0 && self.global_batch != GlobalBatch::Constant {
+            (
+                "groups_per_zone is set, but global_batch is not \"constant\"".into(),
+                "remove it, since other runs follow the zones that their machines name".into(),
+            )
         } else if self.keep_last_checkpoints < 2 {
             (
                 format!("keep_last_checkpoints is {}", self.keep_last_checkpoints),
@@ -341,6 +350,11 @@ impl RunSpec {
             checks: wanted.checks,
             ..self.clone()
         }
+    }
+
+    /// The number of the group's block of `groups_per_zone`, if the run has such blocks.
+    pub fn zone_block(&self, group: GroupId) -> Option<u32> {
+        group.0.checked_div(self.groups_per_zone)
     }
 
     /// The number of groups that the run began with. The layout of its data follows from that.

@@ -54,6 +54,11 @@ impl Zones {
         }
     }
 
+    /// The name of an outermost team. Such names sort as their numbers do.
+    pub fn team_name(number: u32) -> String {
+        format!("{TEAM_MARK}{number:07}")
+    }
+
     /// The group's zone without its team.
     pub fn named_by(&self, group: GroupId) -> &str {
         self.of(group).split(TEAM_MARK).next().unwrap_or_default().trim_end_matches('/')

@@ -514,6 +514,22 @@ proptest! {
         prop_assert!(zones_of_groups(&occupancy).iter().all(|it| it.len() == 1));
     }
 
+    /// Two pods have hosts for three groups, and the last block has only one.
+    #[test]
+    fn consecutive_groups_of_a_constant_batch_start_in_one_zone(
+        order in Just(Vec::from_iter(0..18u32)).prop_shuffle(),
+    ) {
+        let spec = RunSpec { groups_per_zone: 2, ..spec(7, 2, 1, true) };
+        let mut occupancy = empty(&spec, Vec::new(), true);
+        occupancy.zones = [["a"; 6].as_slice(), &["b"; 6], &["c"; 4], &["d"; 2]].concat();
+        for host in order {
+            occupancy.spares.push(spare(host, host));
+            settle(&mut occupancy);
+        }
+        prop_assert_eq!(whole_groups(&occupancy), 7);
+        prop_assert!(zones_of_groups(&occupancy).chunks(2).all(|it| it.first() == it.last()));
+    }
+
     #[test]
     fn zones_cost_no_group(zones in prop::collection::vec(0..4usize, 0..20)) {
         let spec = spec(4, 4, 1, true);

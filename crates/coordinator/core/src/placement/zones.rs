@@ -54,7 +54,7 @@ impl<'a> Occupancy<'a> {
                 let mut groups = Vec::from_iter(at_home);
                 let room = self.room_for_groups(spares, groups.iter().map(|it| it.open).sum());
                 let movers = broken.iter().filter(|it| is_empty(it) && !served.contains(&it.group));
-                groups.extend(movers.take(if may_move { room } else { 0 }));
+                groups.extend(self.fitting(movers.collect(), if may_move { room } else { 0 }));
                 if !groups.is_empty() {
                     let mut inside = self.with_only(spares.clone());
                     inside.training = self.spec.group_ids().collect();
@@ -68,6 +68,21 @@ impl<'a> Occupancy<'a> {
             }
         }
         Vec::new()
+    }
+
+    /// The first of these groups that fit in a zone's `room`. At the start a block of
+    /// `groups_per_zone` is taken whole or not at all, since its own zone's hosts may yet arrive.
+    fn fitting<'b>(&self, mut groups: Vec<&'b Broken>, room: usize) -> Vec<&'b Broken> {
+        groups.sort_by_key(|it| self.spec.zone_block(it.group));
+        let block = |it: &&Broken| self.spec.zone_block(it.group).filter(|_| self.starting_up);
+        let mut taken = Vec::new();
+        for together in groups.chunk_by(|a, b| block(a).is_some() && block(a) == block(b)) {
+            if taken.len() + together.len() > room {
+                break;
+            }
+            taken.extend(together);
+        }
+        taken
     }
 
     /// How many further groups these spares can form once `open` other slots are filled. At the start

@@ -18,8 +18,11 @@ impl RunState {
             return;
         }
         let (step, former) = (self.position.next(), self.zones.latest());
-        let zone_of = |group| match self.assignments.members(group).iter().flatten().next() {
-            _ if !follows_hosts => (group, ""),
+        let blocks = self.spec.group_ids().map(|it| self.spec.zone_block(it).map(Zones::team_name));
+        let blocks = Vec::from_iter(blocks.map(Option::unwrap_or_default));
+        let zone_of = |group: GroupId| match self.assignments.members(group).iter().flatten().next()
+        {
+            _ if !follows_hosts => (group, blocks[group.index()].as_str()),
             Some(&first) => (group, self.assignments.host(first).zone.as_str()),
             None => (group, former.named_by(group)),
         };

@@ -62,6 +62,18 @@ fn a_constant_batch_adds_in_one_order_wherever_its_groups_are() {
 }
 
 #[test]
+fn a_constant_batch_adds_blocks_of_consecutive_batches_first_wherever_their_groups_are() {
+    let mut run_state = training();
+    (run_state.spec.global_batch, run_state.spec.groups_per_zone) = (GlobalBatch::Constant, 2);
+    let [first, second] = [0, 1].map(Zones::team_name);
+    for names in [["a", "a", "b"], ["c", "b", "b"]] {
+        move_to(&mut run_state, names);
+        assert_eq!(run_state.round().zones, zones([&first, &first, &second]));
+        step(&mut run_state, 0);
+    }
+}
+
+#[test]
 fn a_constant_batch_of_an_earlier_release_keeps_the_zones_of_its_first_step() {
     let mut run_state = training();
     move_to(&mut run_state, ["a", "b", "a"]);
