@@ -33,4 +33,10 @@ So the time on the links fell by a third, where the count says 39%. It is still 
 
 - When the last bucket is ready, the three before it still have stages to pass. The planner takes them at full size, though the last buckets shrink. A run that hid its exchange anyway loses by that: 4 ms for the preset of many groups.
 - Between two sites a bucket now waits for one crossing where it waited for two. That is not once a step. A kernel ends only when its blocks have come, so fewer crossings need several kernels at once, or larger launches.
-- Gloo already overlapped its stages, so [the third table's](the-third-table.md) tails are not changed by this.
+
+## The tails of the third table
+
+Gloo already overlapped its stages, so this does not change [those tails](the-third-table.md). A count of the hops after the last pass fits them, and no run has tested that.
+The plain loop has two hops on one site, and three on two sites, of which one crosses. Spareline has four for the last slice and two for the report, of which three cross.
+That makes ratios of 3 and 2. The measured ones were 1.3 to 2.9, and 2.0. Each hop waits for the slowest of 48 shared machines, which takes milliseconds there, and should take microseconds over RDMA.
+The report cannot travel with the last slice, because it carries the checksums of what has arrived.

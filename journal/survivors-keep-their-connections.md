@@ -33,6 +33,8 @@ After the kill in the middle, the returning group missed four steps where it had
 
 ## What is left
 
+[Greetings](connecting-beside-the-pass.md) have since dealt with the second and the third of these.
+
 - **A fault during the backward pass of the last micro-batch still starts a new communicator.** With one micro-batch that is most faults.
 - **A return on NCCL still connects while all wait.** The communicator starts in the background, but NCCL connects each pair at its first message, which is in the transfer.
   An earlier message would be a kernel outside the agreed order of launches, and could deadlock with a group's own collectives.
