@@ -102,7 +102,7 @@ const ROWS: &[Row] = rows! {
     overhead.native_collective_s: Measured, Some([15e-6, 40e-6]), "an all-reduce on a fake GPU";
     overhead.report_s: Assumed, Some([0.0005, 0.01]), "a small all-gather among 48 hosts";
     overhead.slower_exchange_fraction: Measured, Some([0.0, 0.3]), "Gloo, on a full link";
-    overhead.device_gradients: Measured, Some([17.4, 24.4]), "counted, for the ordered reduction";
+    overhead.device_gradients: Measured, Some([15.4, 19.0]), "counted, for the ordered reduction";
     overhead.commit_s: Measured, Some([0.007, 0.07]), "real leads and scripted hosts on one VM";
     overhead.sync_s: Measured, Some([0.002, 0.011]), "the slowest of eight stripes, by a prototype on ext4";
     overhead.bucket_gb: Measured, None, "the exchange's largest bucket, 64 MiB";

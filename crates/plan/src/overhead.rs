@@ -59,7 +59,7 @@ pub struct Overhead {
 impl Default for Overhead {
     fn default() -> Self {
         Self {
-            host_s: 0.026,
+            host_s: 0.023,
             host_spread_s: 0.003,
             hooks_s: 0.073,
             proxy_collective_s: 130e-6,
@@ -71,7 +71,7 @@ impl Default for Overhead {
             overlapping_stages: true,
             report_s: 0.002,
             slower_exchange_fraction: 0.15,
-            device_gradients: 24.4,
+            device_gradients: 19.0,
             passes_s: None,
             exchange_s: None,
             device_s: None,
