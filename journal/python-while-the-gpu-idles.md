@@ -27,11 +27,13 @@ A step reads from the device about ten times. Two of those reads find work queue
 | Change | Alone, from profiles |
 |---|---|
 | The writes to moments are counted only from the script's first use of them | 15 ms to 1 under the profiler, and three times in a step with an `on_step` |
-| The optimizers' entries are not listed after a prepared update | 7 ms under the profiler |
 | Only FSDP2's groups that are gathered are resharded | 4.8 ms under the profiler, to 0.2 |
 | The modes are read twice between an update and a pass, and not five times | About 1 ms for each read |
 | One read of the gradient serves [its marks and its fingerprint](fused-kernels.md) | On CPUs, 5 ms of a step of `many-tensors` |
 | The guesses are freed during the commit, and the young garbage is collected behind the update | About 1 ms each. That only moves them. |
+
+Two more changes are in the figures above, but a review found that each could go stale, so they do not stay. One skipped the list of the optimizers' entries after a prepared update, which is 7 ms behind the update under the profiler.
+The other read `training` from a module's own table, which saved about 0.15 ms in each read. We did not measure again without them.
 
 On CPUs, with two groups and no saves, the median step of `many-tensors` went from 1.082 to 1.052 of plain PyTorch's, and that of `short` from 36 ms more to 34.
 Those are single runs on the busy machine, and an earlier run between the two versions gave 1.039 and 23 ms. So they show no gain beyond the noise.
