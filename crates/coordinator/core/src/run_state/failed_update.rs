@@ -8,10 +8,13 @@ use spareline_protocol::{Ending, Refusal, Step};
 use super::{Change, FailedUpdate, RunState};
 
 impl RunState {
-    /// Whether this is the first error in the latest step since the latest restore.
+    /// Whether this is the first error in the latest step since the latest restore. In a replay the hosts
+    /// may still be applying an earlier step, which has shared its commit with the latest.
     pub fn is_new_failure(&self, failed: &FailedUpdate) -> bool {
         let attempt = (failed.restore, failed.step);
-        attempt == (self.restore, self.position)
+        let is_replayed = failed.step < self.position && self.position < self.committed();
+        failed.restore == self.restore
+            && (failed.step == self.position || is_replayed)
             && self.failed_update.as_ref().is_none_or(|it| (it.restore, it.step) != attempt)
     }
 

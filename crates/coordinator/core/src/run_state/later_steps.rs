@@ -30,8 +30,9 @@ impl RunState {
 
     /// The most later steps that the commit of the round in flight may replay.
     ///
-    /// It ends where a checkpoint may be due. An ordinary round must follow it, whose vote checks the state
-    /// that it has reached. So it never has the last committed step, nor the last before a rewind.
+    /// It ends where a checkpoint may be due, and at an update that has failed, which only a vote can clear.
+    /// An ordinary round must follow it, whose vote checks the state that it has reached. So it never has the
+    /// last committed step, nor the last before a rewind.
     pub fn later_steps_max(&self) -> u8 {
         if !self.reviews.checks.is_empty() || self.transfer.is_some() {
             return 0;
@@ -40,6 +41,7 @@ impl RunState {
             let (before, rewinds) = (step.previous(), self.steps.rewinds());
             step < self.committed()
                 && self.steps.digests(before).is_some()
+                && self.failed_update.as_ref().is_none_or(|it| it.step != before)
                 && !before.0.is_multiple_of(self.spec.checkpoint_every_steps)
                 && [before, step].into_iter().all(|it| rewinds.resumes_at(it) == it)
         };

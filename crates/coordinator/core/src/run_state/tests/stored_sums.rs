@@ -39,6 +39,30 @@ fn a_loaded_step_has_no_parts_and_gets_its_logged_norm() {
 }
 
 #[test]
+fn an_update_that_keeps_failing_among_the_steps_of_one_commit_halts_the_run() {
+    let mut run_state = training();
+    (1..=9).for_each(|nth| stored_step(&mut run_state, 0, nth));
+    let replay_and_fail = |run_state: &mut RunState| {
+        append(run_state, Entry::Restore { step: Step(0) });
+        reconfigure(run_state, &[0, 1]);
+        let mut entry = commit(run_state, 0);
+        if let Entry::Commit { vote_result, .. } = &mut entry {
+            vote_result.later_steps = 6;
+        }
+        append(run_state, entry);
+        let (restore, step, why) = (run_state.restore(), Step(4), String::new());
+        append(run_state, Entry::UpdateFailed(FailedUpdate { restore, step, why }));
+        (run_state.position().0, run_state.ending().is_some())
+    };
+    assert_eq!(replay_and_fail(&mut run_state), (7, false));
+    assert_eq!(replay_and_fail(&mut run_state.clone()), (4, true));
+
+    // A vote shows that some host has got past it.
+    step(&mut run_state, 0);
+    assert_eq!(replay_and_fail(&mut run_state), (7, false));
+}
+
+#[test]
 fn a_run_that_no_longer_stores_sums_loads_those_that_it_has() {
     let mut run_state = replaying();
     let mut spec = run_state.spec().clone();
