@@ -289,6 +289,36 @@ def test_only_the_first_full_collection_is_put_off(tmp_path, own):
     assert end.stdout.split() == ["0", str(own or gc.get_threshold()[2])], end.stderr
 
 
+def test_a_forked_loader_that_freezes_its_objects_collects_as_usual(tmp_path):
+    script = (
+        "import gc, os\n"
+        "if os.fork():\n"
+        "    os.wait()\n"
+        "else:\n"
+        "    gc.freeze()\n"
+        "    gc.collect()\n"
+        "    print(gc.get_threshold()[2])\n"
+    )
+    end = run_watched(tmp_path, "-c", script)
+    assert end.stdout.split() == [str(gc.get_threshold()[2])], end.stderr
+
+
+def test_a_worker_whose_script_has_frozen_its_objects_collects_as_usual(cluster: Cluster):
+    (script := cluster.out / "frozen.py").write_text(
+        "import gc, torch, spareline\n"
+        "gc.freeze()\n"
+        "model = torch.nn.Linear(1, 1)\n"
+        "run = spareline.Run(model, torch.optim.SGD(model.parameters()))\n"
+        "for batch in run.batches(lambda _: torch.randn(1, 1), steps=1):\n"
+        "    model(batch).sum().backward()\n"
+        "    run.step()\n"
+        "print('threshold', gc.get_threshold()[2], 'at the end')\n"
+    )
+    cluster.launch("--groups 1 --spares 0 --coordinators 1", script)
+    cluster.finish()
+    assert f"threshold {gc.get_threshold()[2]} at the end" in cluster.output()
+
+
 def test_an_edit_that_is_taken_back_does_not_live_on_in_pythons_cache(tmp_path):
     for value in 1, 2:
         (file := tmp_path / "settings.py").write_text(f"print({value})")

@@ -17,6 +17,7 @@ from spareline.data.stream_source import StreamSource
 from spareline.gradients import ports, witness
 from spareline.host import signals
 from spareline.host.connection import Connection
+from spareline.process import collector
 from spareline.source import job
 from spareline.state.model import facts
 from spareline.state.settings import Facts
@@ -49,6 +50,7 @@ class Link:
     def connect(self, connect: Connect, shared: Facts) -> tuple[Connection, Task | None]:
         """A sharded model's host has joined already, and has got its first task."""
         model, group = self._trainer.setup.model, self._trainer.setup.group
+        collector.collect_as_usual()
         if gc.isenabled():
             # The set-up has made so many objects that a full collection would soon stall a step.
             gc.collect()
