@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Cause, Change};
-use spareline_protocol::{Ending, Step};
+use spareline_protocol::{Command, Ending, Step};
 use spareline_sim::{Determinism, Disk, Fault, Shape, World};
 
 use crate::staging::{FOR_GOOD, at_step, holder};
@@ -93,6 +93,15 @@ fn a_fault_at_any_moment_of_a_replay_loses_no_step() {
             assert_eq!(restores, usize::from(fault == 2), "fault {fault} after {after_ms} ms");
         }
     }
+}
+
+#[test]
+fn a_save_that_is_asked_for_during_a_replay_has_the_last_committed_step() {
+    let mut world = restored(shapes()[0].clone());
+    stops_until(&mut world, 1);
+    world.command(Command::Save);
+    let is_saved = |it: &World| it.run_state().is_some_and(|it| it.replay_start() >= Step(STEPS));
+    assert_eq!(world.run_until(SECOND * 10, is_saved), Ok(true));
 }
 
 /// The checker would see a state of step 46 that is not the log's.

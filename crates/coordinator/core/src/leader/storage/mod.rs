@@ -118,8 +118,9 @@ impl Storage {
     }
 
     /// An operator's `save`. A checkpoint that exists already answers it only after a new look.
+    /// It is for the last committed step, which a replay has yet to reach.
     pub fn on_save_command(&mut self, view: View) {
-        self.checkpoints.request_save();
+        self.checkpoints.request_save_from(view.run_state.committed());
         self.with_cluster(view, CheckpointManager::confirm_store);
         self.count_copies(view);
     }
