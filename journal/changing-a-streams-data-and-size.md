@@ -40,3 +40,6 @@ A `BatchId` still goes by position, so seeds stay distinct and the leader's name
 Only a balanced run has been checked for that, so it alone gets more micro-batches.
 
 **What it costs.** A rollback marks batches as spent by their position. After a resize a stream's positions are other samples, so the marks are dropped, and a rewind that would need them is refused.
+
+Dropping the marks first trained samples twice: after a rollback, a rewind to the abandoned checkpoint, a resize and a second rollback to that rewind, 42 of 210.
+Now the rewind's own step passes over the checkpoint's batches, so it needs no marks. Letting a resize wait until all marks are behind would wait for ever for an absent group.

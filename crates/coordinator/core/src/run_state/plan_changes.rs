@@ -171,6 +171,7 @@ impl RunState {
         let step = self.committed().next();
         let digests = self.catalog.get(to).map(|it| it.digests()).unwrap_or_default();
         self.spend_batches_of(to);
+        self.move_stream_past(to);
         self.steps.rewind(Rewind { step, to }, &digests);
         self.catalog.note_rewind(to, self.steps.rewinds());
         self.note_event(step, PlanEventKind::RewoundTo(to), out);

@@ -69,6 +69,24 @@ impl RunState {
         Ok(())
     }
 
+    /// Call this before an operator's rewind, whose own step then passes over the target's batches.
+    ///
+    /// To mark them as spent is not enough. A resize drops the marks, and a rollback to the rewind gives
+    /// back all that later steps have passed over.
+    pub(super) fn move_stream_past(&mut self, target: Step) {
+        if self.plan.stream_shards.is_none() {
+            return;
+        }
+        let last = self.committed();
+        let [wanted, reached] = [target, last].map(|it| self.batches_after(it));
+        for group in self.dealt_ids() {
+            let [before, now] = [last, last.next()].map(|it| self.steps.skips_until(it, group));
+            for _ in reached[group.index()] + now - before..wanted[group.index()] {
+                self.steps.pass_over(group);
+            }
+        }
+    }
+
     /// Their positions are now those of other samples. A bad sample comes up again, and is judged anew.
     pub(super) fn forget_spent_batches_of_stream(&mut self) {
         if self.reads_a_stream() {

@@ -191,6 +191,24 @@ fn the_round_of_a_stream_says_what_the_groups_had_used_at_each_resize() {
 }
 
 #[test]
+fn a_stream_stays_past_a_revived_checkpoint_through_a_resize_and_a_rollback() {
+    let mut run_state = training();
+    let settings = Settings { fixed_data_source: Some("a stream".into()), ..Settings::default() };
+    append(&mut run_state, Entry::Settings(vec![Rank(0)], settings));
+    append(&mut run_state, Entry::StreamShards(Some(StreamShards::default())));
+    (0..4).for_each(|_| drop(step(&mut run_state, 0)));
+    save(&mut run_state);
+    append(&mut run_state, Entry::Restore { step: Step(0) });
+    run_state.roll_back(&[Digest(0)], &mut Vec::new());
+    append(&mut run_state, Entry::Plan(PlanChange::Rewind { to: Step(4) }));
+
+    run_state.position = Step(6);
+    run_state.plan.resizes.push(Step(7), (3, 2), vec![5; 3]);
+    run_state.give_back_batches(spareline_protocol::Rewind { step: Step(7), to: Step(6) }, &[]);
+    assert_eq!(run_state.stream_resizes(Step(8)), [vec![4, 4, 4]]);
+}
+
+#[test]
 fn a_higher_quorum_cancels_a_resize_to_fewer_groups() {
     for (groups, left) in [(2, None), (3, Some(3)), (5, Some(5))] {
         let mut run_state = training();
