@@ -37,6 +37,32 @@ def test_writes_to_the_moments_are_counted_only_once_the_script_has_reached_them
             run.step()
 
 
+def test_modes_are_read_from_a_module_whose_class_has_changed():
+    class AlwaysEvaluating(nn.Dropout):
+        training = property(lambda _: False, lambda *_: None)
+
+    model = nn.Sequential(nn.Linear(2, 2), nn.Dropout())
+    run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+    with pytest.raises(BadInputError, match=r"the loop has changed `1\.training`"):
+        for batch in run.batches(lambda _: torch.ones(2), steps=6):
+            model(batch).sum().backward()
+            if (commit := run.step()) and commit.step == 4:
+                model[1].__class__ = AlwaysEvaluating
+
+
+def test_a_moment_that_on_step_replaces_unseen_is_part_of_the_state():
+    def on_step(commit: spareline.Commit) -> None:
+        if commit.step == 4:
+            dict.__getitem__(optimizer.state, model.bias)["exp_avg"] = torch.zeros(1)
+
+    model = nn.Linear(2, 1)
+    run = spareline.Run(model, optimizer := torch.optim.Adam(model.parameters()), on_step=on_step)
+    for batch in run.batches(lambda _: torch.ones(2), steps=4):
+        model(batch).backward()
+        run.step()
+    assert not run._trainer.state.tensors["optimizer.bias.exp_avg"].any()
+
+
 def per_step(count: Callable[[], int], rows: int, **options) -> float:
     """The stub computes every odd step twice, so this is the median of some even ones."""
     model = nn.ParameterList(torch.ones(rows, 64, device="cuda") for _ in range(8))

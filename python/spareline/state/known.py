@@ -17,11 +17,9 @@ class KnownState:
         #: Whether nothing has run since the vote's digest that could give a tensor other memory.
         self.is_in_place = False
 
-    def refresh(
-        self, digest: Callable[[], Pending] | None = None, *, has_same_entries: bool = False
-    ) -> int:
+    def refresh(self, digest: Callable[[], Pending] | None = None) -> int:
         """Accepts the state as it is now."""
-        self.state.refresh(has_same_entries=has_same_entries)
+        self.state.refresh()
         pending = (digest or self.state.digest)()
         self._versions = self.state.versions()
         self.digest = pending.wait()
