@@ -9,6 +9,11 @@ from spareline.process import launcher
 
 #: Ends the hint of a refusal that a command meets if it takes `--from-store` for a fresh start.
 OR_WEIGHTS_ONLY = "or, to take only the weights, add --weights-only and begin in a new folder"
+#: Ends the hint of a refusal that a stream meets if its data has been edited in place.
+OR_A_PHASE = (
+    "to change the data or its mixture, leave it as it was and add a phase for a later step, with "
+    "Stream({0: build, N: other}), or with data_phases under torchtitan"
+)
 
 
 class ExitReason(Enum):

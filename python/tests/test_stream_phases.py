@@ -82,3 +82,18 @@ def test_a_run_from_the_store_may_have_another_number_of_microbatches(stub, monk
 def test_phases_that_cannot_work_are_refused_before_the_first_step(phases, cause):
     with pytest.raises(BadInputError, match=cause):
         train_on(Stream(phases, microbatches=1), 1)
+
+
+@pytest.mark.parametrize("is_from_store", [False, True])
+@pytest.mark.parametrize("pattern", [[1, 1, 0], [0, 0, 1] * 6 + [1]], ids=["at once", "later"])
+def test_a_mixture_that_is_edited_in_place_is_refused_with_the_way_to_change_it(
+    stub,  # noqa: F811
+    monkeypatch,
+    pattern: list[int],
+    is_from_store: bool,
+):
+    train_on(Stream(MOSTLY_FIRST, microbatches=2), 25)
+    if is_from_store:
+        start_from_store(monkeypatch, stub)
+    with pytest.raises(BadInputError, match=r"add a phase .* data_phases"):
+        train_on(Stream(partial(Mixture, pattern), microbatches=2), 26)

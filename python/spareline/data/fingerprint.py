@@ -22,6 +22,11 @@ _ITEMS_MAX = 16
 #: The facts that show a batch function's batch size. One of them has to agree, because a batch may
 #: be damaged or repaired during a run. The leader has the same rule, in `Model::difference`.
 BATCH_SIZES = ("the size of the first batch", "the size of the second batch")
+#: The facts that show a stream's data.
+STREAM_CHECKSUMS = (
+    "the checksum of the stream's first batch",
+    "the checksum of the stream's next batches",
+)
 
 
 class Leaf(NamedTuple):

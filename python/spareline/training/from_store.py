@@ -13,7 +13,8 @@ from spareline.data.continuation import EarlierData, begin_after
 from spareline.data.loader import BatchLoader
 from spareline.data.missed import missed_batches
 from spareline.data.source import Source
-from spareline.errors import OR_WEIGHTS_ONLY, refusal
+from spareline.data.stream_source import StreamSource
+from spareline.errors import OR_A_PHASE, OR_WEIGHTS_ONLY, refusal
 from spareline.heuristics import Check
 from spareline.state.copies import Copies, Reach
 from spareline.state.inheritance import Heir, Inheritance
@@ -105,10 +106,11 @@ def _continue_data(
             earlier, source, points.reading, own_rank=own_rank, is_fsdp=inheritance.was_fsdp
         )
     if reason := begin_after(earlier, source, points, own):
+        or_a_phase = f"{OR_A_PHASE}; " * isinstance(source, StreamSource)
         Check.NEW_SAMPLES.refuse(
             f"--from-store continues the data after the earlier run's samples, but {reason}",
-            f"read the data as that run did; {OR_WEIGHTS_ONLY}; without this check the data "
-            "begins anew, and all else goes on",
+            f"read the data as that run did; {or_a_phase}{OR_WEIGHTS_ONLY}; without this check "
+            "the data begins anew, and all else goes on",
         )
     if isinstance(source, BatchLoader) and source.has_epochs and points.continuation:
         theirs = int(earlier.facts["batch_size"]) * len(earlier.next_in_shards())
