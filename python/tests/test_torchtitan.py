@@ -189,6 +189,7 @@ def test_through_a_kill_and_a_blackout_it_trains_as_plain_torchtitan_on_the_logg
     cluster.black_out()
     launch(cluster, case, spares=1)
     cluster.train(groups=GROUPS)
+    status = cluster.status()
     (cluster.out / "finish").touch()
     cluster.finish()
 
@@ -204,6 +205,8 @@ def test_through_a_kill_and_a_blackout_it_trains_as_plain_torchtitan_on_the_logg
     assert [GROUPS - 1] in ours["replica_groups"].values(), "another group must log for the first"
     group_tokens = 64 * 2 ** len({"fsdp", "pp"} & set(case.split()[1].split("+")))
     assert ours["n_tokens_seen"][len(log)] == [group_tokens * sum(map(len, log))]
+    seen = group_tokens * sum(map(len, log[: status["step"]]))
+    assert 0 < status["tokens"] < seen if "prompts" in case else status["tokens"] == seen
 
 
 @pytest.mark.skipif(not IS_FULL, reason="`make test-torchtitan-full` runs this")
