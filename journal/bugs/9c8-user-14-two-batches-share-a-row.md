@@ -11,12 +11,14 @@ Id: 9c8-user-14. The independent test of ported scripts showed it.
 A script that follows the old recipe still mixed its rows in silence. In a resized run, `run.step` now moves its row to `batch_group`. It does so only if [training reads it as a queue](9c8-second-1-a-count-is-taken-for-a-queue.md), the source shows that this very statistic is filled by `batch_id.group`,
 only that row is filled, and the tensor has more rows than the first layout has groups. If only some of that is known, a run that has grown halts before that step commits, and names the remedy.
 
-**Tests.** `test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill` and `test_a_row_by_the_batchs_id_is_refused_once_two_batches_may_share_it` in `test_recipes.py`.
+**Tests.** `test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill` and `test_a_row_by_the_batchs_id_is_its_own_after_a_resize` in `test_recipes.py`.
 
 **Cost.** In a resized run, such a script waits for its statistics once more in each pass. One that wants the sum for each shard skips the check `shared-rows`.
 
 **Rejected.** Another `batch_id.group` would give other samples to a body that chooses them. To move every lone row would spoil a count of tokens for each shard, or for each dataset.
 
-**What stays.** Without a resize, batches that are made up share such a row. A row that is filled by `index_copy_`, or whose number is computed, is not noticed.
+**Batches that are made up** share such a row too, or lie beyond the last one. Such a step is refused, unless the run is resized and the tensor has the row.
 
-**Since then, only the refusal is left.** Moving the row served only scripts that followed a withdrawn recipe, and a check must not change what a script computes. Such a statistic is now refused in any resized run, and in a step that makes up batches, where it had added two batches in silence.
+**Tried.** Only to refuse, and never to move a row, is simpler. But it halted a script with the old recipe at its first resize, and also every run that had shrunk, where no two batches share a row.
+
+**What stays.** A row that is filled by `index_copy_`, or whose number is computed, is not noticed.

@@ -208,11 +208,12 @@ run.train(train_step, lambda _: torch.randn(2), steps=1_000_000)
 """
 
 
-def test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill(cluster: Cluster):
+@pytest.mark.parametrize("row", ["batch_group", "batch_id.group"])
+def test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill(cluster: Cluster, row: str):
     def steps() -> list:
         return [json.loads(it) for it in noted.read_text().split("\n")[:-1]]
 
-    (script := cluster.out / "train.py").write_text(QUEUE)
+    (script := cluster.out / "train.py").write_text(QUEUE.replace("batch_group", row))
     options = "--groups 2 --min-groups 1 --spares 1 --coordinators 1 --set global_batch=constant"
     cluster.launch(options, script, noted := cluster.out / "steps")
     cluster.train(groups=2)
@@ -231,22 +232,26 @@ def test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill(cluster: Clu
         "row = run.batch_id.group; rows[row, :] += 1; run.step(stats=dict(keys=rows))",
     ],
 )
-def test_a_row_by_the_batchs_id_is_refused_once_two_batches_may_share_it(source: str):
-    def check(resized_groups: int | None, batch_group: int, **stats: list[int]) -> None:
+def test_a_row_by_the_batchs_id_is_its_own_after_a_resize(source: str):
+    def apart(resized_groups: int | None, row: int = 2, **stats: list[int]) -> dict[str, list[int]]:
         batch_id = spareline.BatchId(1, 7, 0, 2, 1, 0, resized_groups=resized_groups)
         tensors = {name: torch.tensor(it) for name, it in stats.items()}
-        Rows(ast.walk(ast.parse(source)), lambda _: True).check(tensors, batch_id, batch_group)
+        moved = Rows(ast.walk(ast.parse(source)), lambda _: True).apart(tensors, batch_id, row)
+        return {name: it.tolist() for name, it in moved.items()}
 
-    check(None, 1, keys=[0, 5, 0])
-    check(3, 2, keys=[1, 1, 0], loads=[0, 5, 0])
-    for step in (3, 2), (1, 0), (None, 2):
-        for stats in {"keys": [0, 5, 0]}, {"keys": [0, 5]}, {"other": [0, 5, 0]}:
-            with pytest.raises(spareline.BadInputError, match=r"use run\.batch_group"):
-                check(*step, **stats)
+    assert apart(None, 1, keys=[0, 5, 0]) == {"keys": [0, 5, 0]}
+    assert apart(1, 0, keys=[0, 5]) == {"keys": [0, 5]}
+    for made_up in (None, 2), (3, 3):
+        with pytest.raises(spareline.BadInputError, match="made up"):
+            apart(*made_up, keys=[0, 5, 0])
+    assert apart(3, keys=[0, 5, 0], loads=[1, 1, 0]) == {"keys": [0, 0, 5], "loads": [1, 1, 0]}
+    for unclear in {"keys": [0, 5]}, {"other": [0, 5, 0]}:
+        with pytest.raises(spareline.BadInputError, match=r"use run\.batch_group"):
+            apart(3, **unclear)
 
 
 @pytest.mark.parametrize("use", ["logged", "queued", "looked up"])
-def test_a_shared_row_is_refused_only_if_training_reads_it(stub, monkeypatch, use: str):
+def test_only_a_row_that_trains_as_a_queue_is_moved(stub, monkeypatch, use: str):
     def logged(commit) -> None:
         print(commit.stats["rows"])
         model.table.add_(commit.stats["other"])
@@ -263,21 +268,21 @@ def test_a_shared_row_is_refused_only_if_training_reads_it(stub, monkeypatch, us
         fill(batch * model.table[run.batch_id.group])
 
     def after_growing(self, stats, batch_id, _):
-        seen.append(stats)
-        check(self, stats, replace(batch_id, resized_groups=3), 2)
+        seen.append(apart(self, stats, replace(batch_id, resized_groups=3), 2))
+        return stats
 
-    check, seen = Rows.check, []
-    monkeypatch.setattr(Rows, "check", after_growing)
+    apart, seen = Rows.apart, []
+    monkeypatch.setattr(Rows, "apart", after_growing)
     (model := nn.Linear(1, 1)).register_buffer("table", torch.ones(4))
     on_step = logged if use == "logged" else queued
     run = spareline.Run(model, torch.optim.SGD(model.parameters()), on_step=on_step)
-    step = look_up if use == "looked up" else fill
-    if use == "logged":
-        run.train(step, lambda _: torch.randn(1), steps=2)
-        assert seen
-    else:
+    if use == "looked up":
         with pytest.raises(spareline.BadInputError, match="the statistic 'rows'"):
-            run.train(step, lambda _: torch.randn(1), steps=2)
+            run.train(look_up, lambda _: torch.randn(1), steps=2)
+    else:
+        run.train(fill, lambda _: torch.randn(1), steps=2)
+        rows = {name: int(it.argmax()) for name, it in seen[-1].items()}
+        assert rows == {"rows": 2 * (use == "queued"), "other": 0}
 
 
 QUEUE_WITH_EPOCHS = """
