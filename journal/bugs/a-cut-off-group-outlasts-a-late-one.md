@@ -24,4 +24,4 @@ A second reader found that the rest was said to have no safe fix, which is not s
 The run does not do that unattended, because it would have to give up its only live state on the word of pings. The hosts that try to join are still replaced in turn, and so blamed: a cut may spare some of them, and only a try shows it.
 That costs them their rank among the spares and lengthens their limits, and none is ever dismissed for it. With groups of one host or two, and with the leader killed at the cut, the first fix held in all 12 cases. By reading, its wait holds a step for at most 10 s beyond the other group's pass.
 
-**The default.** A run of three or more groups now has `min_groups = 2` unless it is given another value. It pauses where it would have trained with one group, which takes two groups out at once. With two groups that default would make every fault a pause, so they keep 1.
+**The default.** A run of three or more groups now has `min_groups = 2` unless it is given another value. It pauses where it would have trained with one group, which takes two groups out at once. With two groups that default would make every fault a pause, so they keep 1. So does a run that had shrunk to two groups when its coordinators started, as after an upgrade.

@@ -231,11 +231,10 @@ impl RunSpec {
     const SMALL_RUN_GROUPS_MAX: usize = 256;
     const SLOTS_MAX: u64 = 1 << 20;
 
-    /// This spec with the `min_groups` of a run that is given none. Nobody checks a lone group's gradients
+    /// The `min_groups` of a run that is given none. Nobody checks a lone group's gradients
     /// or keeps a copy of its state, so only a run that could otherwise outlast no fault may have one.
-    #[must_use]
-    pub fn with_default_min_groups(self) -> Self {
-        Self { min_groups: if self.groups > 2 { 2 } else { 1 }, ..self }
+    pub fn default_min_groups(groups: u32) -> u32 {
+        if groups > 2 { 2 } else { 1 }
     }
 
     /// The updates that the model had had at step 0.

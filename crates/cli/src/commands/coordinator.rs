@@ -74,13 +74,14 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let Args { cluster, node, listen, http, zone, spec, from_store } = args;
     let file = cluster.resolve_for_node()?;
     let credentials = cluster.credentials.as_deref();
+    let resized_groups = resized_groups(&node.dir);
     let mut config = Config {
         name: node.name,
         zone: zone.unwrap_or_default(),
-        resized_groups: resized_groups(&node.dir),
+        resized_groups,
         dir: node.dir,
         spec_in_file: file.run.clone(),
-        spec: spec.apply_to(file.run, file.has_min_groups)?,
+        spec: spec.apply_to(file.run, file.has_min_groups, resized_groups)?,
         coordinators: file.coordinators,
         listen,
         http,
@@ -124,7 +125,12 @@ async fn run_of_others(config: &Config) -> Option<Status> {
 }
 
 impl SpecFlags {
-    fn apply_to(self, file: Option<RunSpec>, has_min_groups: bool) -> Result<RunSpec, Refusal> {
+    fn apply_to(
+        self,
+        file: Option<RunSpec>,
+        has_min_groups: bool,
+        resized_groups: Option<u32>,
+    ) -> Result<RunSpec, Refusal> {
         if file.is_none() && self == Self::default() {
             let hint = "pass --config with a [run] table, or --groups";
             return Err(Refusal::new("the run is not described", hint));
@@ -136,7 +142,9 @@ impl SpecFlags {
         spec.hosts_per_group = self.hosts_per_group.unwrap_or(spec.hosts_per_group);
         spec.min_groups = self.min_groups.unwrap_or(spec.min_groups);
         if !(has_min_groups || self.min_groups.is_some() || sets_min_groups(&self.set)) {
-            spec = spec.with_default_min_groups();
+            // The file keeps the number of groups that the run began with.
+            spec.min_groups =
+                RunSpec::default_min_groups(spec.groups.min(resized_groups.unwrap_or(u32::MAX)));
         }
         spec.store = self.store.or(spec.store);
         with_absolute_store(spec)
@@ -161,7 +169,7 @@ mod tests {
             let path = tempfile::NamedTempFile::new().unwrap();
             std::fs::write(&path, format!("[run]\nseed = {}\n{table}", u64::MAX)).unwrap();
             let file = crate::config::read(path.path()).unwrap();
-            flags.apply_to(file.run, file.has_min_groups).unwrap().min_groups
+            flags.apply_to(file.run, file.has_min_groups, None).unwrap().min_groups
         };
         let none = SpecFlags::default;
         assert_eq!(min_groups("groups = 2", none()), 1);
@@ -174,6 +182,15 @@ mod tests {
             min_groups("groups = 3", SpecFlags { set: vec!["min_groups=1".into()], ..none() }),
             1
         );
+    }
+
+    #[test]
+    fn a_run_that_has_shrunk_has_the_default_min_groups_of_its_present_size() {
+        let min_groups = |resized| {
+            let flags = SpecFlags { groups: Some(4), ..SpecFlags::default() };
+            flags.apply_to(None, false, Some(resized)).unwrap().min_groups
+        };
+        assert_eq!([1, 2, 3, 5].map(min_groups), [1, 1, 2, 2]);
     }
 
     #[test]

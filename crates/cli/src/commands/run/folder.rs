@@ -78,7 +78,7 @@ impl RunFolder {
         let groups = folders.filter_map(|it| resized_groups(&it)).max();
         let mut spec = args.spec(before.run.clone().unwrap_or(fresh), groups)?;
         if !(before.run.is_some() || args.has_min_groups()) {
-            spec = spec.with_default_min_groups();
+            spec.min_groups = RunSpec::default_min_groups(spec.groups);
         }
         config::check_lasting_keys(spec.store.as_deref())?;
         match &before.run {
