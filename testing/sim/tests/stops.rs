@@ -303,6 +303,14 @@ fn the_last_hosts_only_copy_is_not_called_complete() {
 }
 
 #[test]
+fn a_host_that_has_stayed_after_its_signal_takes_the_second_copy_while_the_store_is_down() {
+    let mut world = told_to_end_in_turn(2, 1, secs(1), true);
+    assert_eq!(world.run_until(secs(300), has_ended), Ok(true));
+    let saved = world.run_state().unwrap().catalog().get(world.committed()).unwrap();
+    assert!(saved.is_complete() && !saved.in_store && !saved.is_lone());
+}
+
+#[test]
 fn a_run_that_ends_before_its_spare_has_started_saves_with_that_spare() {
     let mut shape = Shape::plain(1, 1);
     (shape.compute_time, shape.last_step) = (Duration::from_millis(50), Some(Step(3)));

@@ -41,10 +41,13 @@ fn a_file_means_the_run_that_it_has_begun_even_if_only_the_store_answers() {
     assert!(cluster.run("checkpoint verify").contains(&run));
 }
 
+fn folder_of(cluster: &Cluster, status: &Status) -> std::path::PathBuf {
+    cluster.path(&format!("store/{}/step-{:012}", status.run_id.as_ref().unwrap(), status.step.0))
+}
+
 /// Flips a bit in the store's copy of the checkpoint of this status's step.
 fn damage(cluster: &Cluster, status: &Status) {
-    let folder = format!("store/{}/step-{:012}", status.run_id.as_ref().unwrap(), status.step.0);
-    let mut files = fs::read_dir(cluster.path(&folder)).unwrap().map(|it| it.unwrap().path());
+    let mut files = fs::read_dir(folder_of(cluster, status)).unwrap().map(|it| it.unwrap().path());
     let file = files.find(|it| it.extension().is_some_and(|it| it == "safetensors")).unwrap();
     let mut bytes = fs::read(&file).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
@@ -104,6 +107,11 @@ fn a_pin_reads_the_store_itself_if_no_host_is_running() {
     cluster.run(look);
     damage(&cluster, &stopped);
     assert!(String::from_utf8_lossy(&cluster.try_run(look).stderr).contains("wrong checksum"));
+    // A shard that is older than its manifest is not read.
+    let manifest = folder_of(&cluster, &stopped).join("manifest.json");
+    let later = std::time::SystemTime::now() + std::time::Duration::from_secs(60);
+    fs::File::open(manifest).unwrap().set_modified(later).unwrap();
+    cluster.run(look);
     assert!(String::from_utf8_lossy(&cluster.try_run(&pin).stderr).contains("is damaged"));
     assert!(
         cluster.until("it answers", |it| it.current).checkpoints.shortfall(stopped.step).is_some()

@@ -1,6 +1,6 @@
 //! Checks that a run rolls back, or halts a replay, only where the rule allows it.
 
-use spareline_protocol::{LogId, PlanEventKind, Reduction, Step};
+use spareline_protocol::{LogId, PlanEventKind, Reduction, Shard, Step};
 
 use crate::{
     record::{
@@ -79,15 +79,17 @@ impl World {
     }
 
     fn wait_cut_short(&self, to: Step, decided_at: Time) -> Option<String> {
+        // A backup that is restored after the decision may bring back what no disk had then.
+        let had_shard = |node: Node, shard: &Shard| {
+            self.has_shard(node, shard)
+                && self.hosts[node.0].regained_shards.get(shard) <= Some(&decided_at)
+        };
         let can_go_on = |hosts: &[Node]| {
             let is_held = |it: &Confirmed| {
                 it.on_disks == Promise::Kept
-                    && it
-                        .shards
-                        .iter()
-                        .all(|shard| hosts.iter().any(|&at| self.has_shard(at, shard)))
+                    && it.shards.iter().all(|shard| hosts.iter().any(|&at| had_shard(at, shard)))
             };
-            self.have_sum(hosts, to.next())
+            self.had_sum(hosts, to.next(), decided_at)
                 || self.checker.ledger.ancestors().take_while(|it| it.step > to).any(is_held)
         };
         let waited =
@@ -97,9 +99,7 @@ impl World {
         if can_go_on(&self.hosts_known_at(self.checker.restored_at)) {
             Some("hosts that were there throughout have the next sum, or a newer checkpoint".into())
         } else {
-            // A backup that is restored after the decision brings back what no disk had then.
-            let had_its_disk = |it: &Node| self.hosts[it.0].restored_at <= Some(decided_at);
-            (is_early && can_go_on(&Vec::from_iter(self.host_nodes().filter(had_its_disk))))
+            (is_early && can_go_on(&Vec::from_iter(self.host_nodes())))
                 .then(|| format!("it has waited only {waited:?} for hosts that have what it lacks"))
         }
     }

@@ -85,7 +85,15 @@ impl World {
 
     /// Whether the step was reported to have a stored sum, and these hosts have all of it.
     pub(super) fn have_sum(&self, hosts: &[Node], step: Step) -> bool {
-        let is_held = |file: &SumFile| hosts.iter().any(|&node| self.has_sum_file(node, file));
+        self.had_sum(hosts, step, self.now)
+    }
+
+    /// The same, without the files that a backup has brought back after `at`.
+    pub(super) fn had_sum(&self, hosts: &[Node], step: Step, at: Time) -> bool {
+        let had = |node: Node, file: &SumFile| {
+            self.has_sum_file(node, file) && self.hosts[node.0].regained_sums.get(file) <= Some(&at)
+        };
+        let is_held = |file: &SumFile| hosts.iter().any(|&node| had(node, file));
         let files = self.checker.sums.get(&step).map(|sum| self.files_of(step, sum));
         self.checker.ledger.needs_sum(step) && files.is_some_and(|it| it.iter().all(is_held))
     }

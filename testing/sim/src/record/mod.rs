@@ -115,8 +115,8 @@ pub struct Checker {
     pub copies: BTreeMap<(Shard, Node), Time>,
     /// The same for the files of stored sums.
     pub sum_copies: BTreeSet<(SumFile, Node)>,
-    /// The shards that some host has kept in memory, for want of a disk.
-    pub in_memory: BTreeSet<Shard>,
+    /// The snapshots that a host has kept in memory for want of a disk, and has not freed.
+    pub in_memory: BTreeSet<(Shard, Node)>,
     /// When a checkpoint was last listed with two hosts for each shard.
     pub paired_at: Time,
     /// The files that some host has synced.

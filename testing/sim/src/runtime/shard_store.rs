@@ -46,7 +46,11 @@ impl World {
         let is_sound = |shard: &Shard| host.disk.shard_store.has_sound(shard);
         let (mut sound, damaged): (Vec<_>, Vec<_>) =
             host.disk.shards().into_iter().partition(is_sound);
+        let in_memory = host.disk.shard_store.in_memory.clone();
         work(&mut host.disk.shard_store, &mut self.store);
+        for &freed in in_memory.difference(&host.disk.shard_store.in_memory) {
+            self.checker.in_memory.remove(&(freed, node));
+        }
         for shard in damaged.into_iter().filter(|shard| !host.disk.lists(shard)) {
             host.found_damage_at = Some(self.now);
             if host.disk.shard_store.damaged.contains(&shard) {
@@ -61,7 +65,6 @@ impl World {
                 *since = self.now;
             }
         }
-        self.checker.in_memory.extend(&host.disk.shard_store.in_memory);
         sound.retain(|shard| !host.disk.lists(shard));
         sound.iter().for_each(|&shard| _ = self.checker.copies.remove(&(shard, node)));
         self.check_removals(Tier::Disks, sound);
@@ -191,7 +194,12 @@ impl World {
             ShardStoreWork::Store(shard)
                 if do_shards_hang
                     && !self.hosts[node.0].disk.shard_store.for_memory.contains(&shard.id) => {}
-            ShardStoreWork::Store(shard) => self.use_disk(node, |disk, _| disk.save(shard)),
+            ShardStoreWork::Store(shard) => {
+                self.use_disk(node, |disk, _| disk.save(shard));
+                if self.hosts[node.0].disk.shard_store.in_memory.contains(&shard) {
+                    self.checker.in_memory.insert((shard, node));
+                }
+            }
             ShardStoreWork::Fetch(source) => {
                 let bytes =
                     self.can_fetch(node, &source).then(|| self.files[&source.shard].clone());

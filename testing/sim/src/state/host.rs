@@ -54,8 +54,9 @@ pub struct HostNode {
     pub job: HostJob,
     pub disk: HostDisk,
     pub backup: HostDisk,
-    /// When that backup last took the disk's place.
-    pub restored_at: Option<Time>,
+    /// The shards and the sums that the disk had lacked until a backup took its place, and when that was.
+    pub regained_shards: BTreeMap<Shard, Time>,
+    pub regained_sums: BTreeMap<SumFile, Time>,
     /// It was drained. The next process of its name runs on another machine, with an empty disk.
     pub is_handed_back: bool,
     /// When it last found a damaged shard.
@@ -133,7 +134,13 @@ impl HostNode {
                 let files = self.backup.sums.files.keys();
                 self.unreported_sums
                     .extend(files.filter(|it| !self.disk.sums.files.contains_key(it)));
-                (self.disk, self.restored_at) = (self.backup.clone(), Some(now));
+                let lost = std::mem::replace(&mut self.disk, self.backup.clone());
+                let shards = self.disk.shards().into_iter();
+                let shards = shards.filter(|it| !lost.shard_store.has_sound(it));
+                self.regained_shards.extend(shards.map(|it| (it, now)));
+                let is_new = |it: &&SumFile| !lost.sums.files.get(it).is_some_and(|it| it.is_whole);
+                let sums = self.disk.sums.files.keys().filter(is_new);
+                self.regained_sums.extend(sums.map(|&it| (it, now)));
             }
             Disk::Damaged => self.disk.remembered = self.disk.synced,
         }
