@@ -16,6 +16,9 @@ A shard in memory counts as no copy. Other ranks' disks take two copies of it, o
 
 **Cost.** The shard's size in CPU memory. Beside a hung disk it is up to twice that, because the first snapshot is not cancelled: that disk may only be slow.
 
+**What stays.** The simulator's hung disk stalls only shards. With real processes and every write under the worker's folder blocked, the network thread stood in its write of `log_id`, and nothing was saved.
+With that write on a thread of its own, the save took 12 s and resumed bit for bit. That change was not kept: it adds a thread's wake-up to each commit, and under `spareline launch` the history and the logs are on the same disk, and block the worker too. All three must move together.
+
 **Tests.** `a_preemption_saves_although_no_host_of_a_rank_can_write_to_its_disk`, `a_preemption_stores_its_last_step_although_no_disk_takes_a_shard`. The simulator's pre-emptions now strike the last group's disks too. Its checker accepts a lone shard of a stop that is in memory, or whose copy was given to a disk that hangs.
 
 ## The last host but one
