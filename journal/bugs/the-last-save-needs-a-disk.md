@@ -13,6 +13,7 @@ Ids: the simulator's seeds 6900000904107, 6900000731181 and 6900002000815. The f
 | **The leader asks for a snapshot in memory if a rank has no other writer** | Chosen. A restore already serves downloads from memory, so copies and uploads needed only another source. |
 
 A shard in memory counts as no copy. Other ranks' disks take two copies of it, or the store completes the checkpoint as it does any lone one. A disk that has hung unnoticed costs one share of the notice first, or two if a second writer is tried.
+While no shard at all is written, they may only be large, so the leader allows 50 MB/s for them, but no more than half of the notice. Without that cap, a shard of 12 GB got its second try after four minutes (seed 6900003200284). A sound save that is as slow now pays for the second snapshot too.
 
 **Cost.** The shard's size in CPU memory. Beside a hung disk it is up to twice that, because the first snapshot is not cancelled: that disk may only be slow.
 

@@ -780,6 +780,21 @@ fn a_preemption_saves_although_no_host_of_a_rank_can_write_to_its_disk() {
     }
 }
 
+/// By its size alone, such a shard might take minutes.
+#[test]
+fn a_preemption_saves_a_large_shard_although_its_disk_hangs() {
+    for groups in [1, 2] {
+        let plain = Shape::plain(groups, 1);
+        let mut shape = Shape { parameters: 1 << 30, spares_per_domain: 0, ..plain };
+        shape.spec.store = Some("store".into());
+        let mut world = at_step_3(shape);
+        for fault in [Fault::ShardsHang, Fault::Terminate] {
+            world.host_nodes().for_each(|it| world.inflict(fault(it), staging::FOR_GOOD));
+        }
+        assert_stops_saved(&mut world, secs(30), Tier::Store);
+    }
+}
+
 /// The next job may be a clone's, and the original then needs that checkpoint.
 #[test]
 fn the_store_keeps_the_checkpoint_of_a_stop_until_the_next_stop() {
