@@ -44,6 +44,8 @@ We also stopped real PyTorch workers with SIGSTOP: five groups with passes of 0.
 |---|--:|--:|--:|
 | Batches a second | 8.26 | 9.92 | 9.98 |
 
+A lost machine pays for this until the leader has seen one. With three PyTorch groups and passes of 20 s, a worker that was stopped for good 2 s before the end of its pass delayed the step by 18.1 s, and by 0.1 s before. With passes of 0.3 s it was 0.3 s, and 0.4 s before.
+
 An older check compares a run with evictions and one without, one after the other, and had failed on a busy machine. When other work ended between its two runs, it gave 28 and 34 batches a second, before and after this change, although nobody was evicted.
 Under a steady load it gave 34.0 and 33.9. So it can fail without any fault of the leader.
 
@@ -52,7 +54,10 @@ Under a steady load it gave 34.0 and 33.9. So it can fail without any fault of t
 - **A mute link got the whole price.** The round was then redone first, which restarted the pings, and a step of 16 s waited for over 30 s. That wait now ends at half of `reduce_s`.
 - **Machines that fell silent together were evicted one by one**, since each eviction raised the price of the next. The first now ends the wait for all.
 - **A lone group's price included its missed batches.** But a run at its quorum pauses, and misses none.
-- **A worker does not count the time for which it was frozen.** A stall and then a hang would each have got 20 s. Both now draw on one budget.
+- **A worker does not count the time for which it was frozen.** A stall and then a hang would each have got 20 s. It also leaves out the 10 s after a read of `run.is_main`: with passes of 14 s, a main group that hung there was evicted 30 s after the other had finished.
+  So the wait of the other groups counts, whatever the worker's clock says. That group is now evicted after 20 s.
+- **A new leader began the wait anew**, and a step of 20 s was 45 s late. It now counts the step's age.
+- **A pre-emption waited for a silent worker**, for up to 20 s of its notice of 30 s, where it had saved after 0.8 s. A participant's SIGTERM now ends the wait.
 
 ## Pings grew with the square of the groups
 

@@ -115,3 +115,47 @@ fn a_host_that_both_hangs_and_stalls_costs_under_30_s() {
         );
     }
 }
+
+/// Steps of 20 s, in which an eviction costs more than the longest wait.
+fn with_long_steps(connect_time: Duration) -> World {
+    let mut shape = Shape { own_exchange: true, connect_time, ..Shape::plain(3, 1) };
+    (shape.compute_time, shape.spec.timeouts.reduce) = (ms(20_000), ms(15_000));
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 0.0);
+    at_step(shape, 0, 8)
+}
+
+#[test]
+fn a_stall_before_a_hang_leaves_the_time_to_connect_again() {
+    let mut world = with_long_steps(ms(9000));
+    let (step, node) = (world.committed(), holder(&world, "g1r0"));
+    assert_eq!(world.run_for(ms(10_000)), Ok(()));
+    world.inflict(Fault::Hang { node, is_deaf: true }, FOR_GOOD);
+    world.inflict(Fault::Pause(node), ms(17_000));
+    assert_eq!(world.run_until(ms(40_000), |it| it.committed() > step), Ok(true));
+}
+
+#[test]
+fn a_new_leader_does_not_begin_the_wait_for_a_silent_host_anew() {
+    let mut world = with_long_steps(ms(1500));
+    let step = world.committed();
+    assert_eq!(world.run_for(ms(19_000)), Ok(()));
+    world.inflict(Fault::Pause(holder(&world, "g1r0")), FOR_GOOD);
+    assert_eq!(world.run_for(ms(17_000)), Ok(()));
+    let node = world.leader().unwrap();
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+    assert_eq!(world.run_until(ms(14_000), |it| it.committed() > step), Ok(true));
+}
+
+/// The rest of the notice is for the upload.
+#[test]
+fn a_preemption_does_not_wait_for_a_silent_host() {
+    let mut shape = Shape { own_exchange: true, connect_time: ms(3000), ..Shape::plain(3, 1) };
+    (shape.compute_time, shape.spec.store) = (ms(12_000), Some("store".into()));
+    let mut world = at_step(shape, 0, 6);
+    let silent = holder(&world, "g1r0");
+    world.inflict(Fault::Pause(silent), FOR_GOOD);
+    for node in world.host_nodes().filter(|&it| it != silent) {
+        world.inflict(Fault::Terminate(node), FOR_GOOD);
+    }
+    assert_eq!(world.run_until(ms(2000), |it| it.has_manifest(it.committed())), Ok(true));
+}

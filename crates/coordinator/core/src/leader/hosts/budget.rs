@@ -95,11 +95,24 @@ impl View<'_> {
         (unit * 6).saturating_sub(after).clamp(late_max / 4, late_max)
     }
 
-    /// The same for a wait that began at this time, when the step may have been late already.
+    /// The same for a wait that began at this time, when the step may have been late already, also under an
+    /// earlier leader.
     pub(crate) fn wait_max_from(&self, began_at: Now) -> Duration {
         let timing = self.timing();
         let due_at = timing.step_began_at + timing.evaluation + timing.step.get();
-        self.wait_max().saturating_sub(began_at.saturating_sub(due_at))
+        self.wait_max().saturating_sub((began_at + timing.before_office).saturating_sub(due_at))
+    }
+
+    /// Whether a scheduler may soon kill the hosts that have the state. The time until then is for the last save.
+    pub(crate) fn is_under_notice(&self) -> bool {
+        self.run_state.deadline().is_some() || self.signalled().any(|it| self.participates(it))
+    }
+
+    /// The most that a late group gets beyond its peers' pass, once those have `waited` for the whole of
+    /// [`Self::wait_max`]. Its own clock may show far less, since that leaves out stalls and the script's time.
+    pub(crate) fn last_margin(&self, waited: Duration) -> Option<Duration> {
+        (waited >= self.wait_max() && self.wait_max_from(self.now).is_zero())
+            .then(|| self.budget().unit / 2)
     }
 
     /// How much longer a late host may be waited for, if the step has `spent` this on it already. The

@@ -45,7 +45,7 @@ impl View<'_> {
     /// How long a participant may hold up the step for a reason that may pass, and has lasted this long: until that
     /// has cost as much as its eviction would.
     pub(crate) fn time_to_recover(&self, host: HostId, lasted: Duration) -> Duration {
-        let group = self.group(host).filter(|_| self.participates(host));
+        let group = self.group(host).filter(|_| self.participates(host) && !self.is_under_notice());
         let price = group.map(|it| self.price_of_eviction(it, 1, self.timing().step.get()));
         let most = self.wait_max_from(self.now.saturating_sub(lasted));
         price.unwrap_or_default().min(most).max(self.heartbeat_timeout)

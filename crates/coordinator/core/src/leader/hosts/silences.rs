@@ -35,8 +35,6 @@ pub(crate) struct Silences {
     recent: VecDeque<Silence>,
     /// When a participant was last silent.
     pub latest_at: Now,
-    /// When the step in flight began, and for how long it has had a silent participant.
-    in_step: (Now, Duration),
 }
 
 impl Silences {
@@ -54,10 +52,6 @@ impl Silences {
                 self.begun_at(since, slack).hosts.insert(host, incarnation(host));
             }
         }
-        let step_began_at = view.timing().step_began_at;
-        if self.in_step.0 != step_began_at {
-            self.in_step = (step_began_at, Duration::ZERO);
-        }
         for it in self.recent.iter_mut().filter(|it| !it.hosts.is_empty()) {
             it.length = view.now.saturating_sub(it.since);
             it.is_loss = it.length > view.timeouts().late_max
@@ -67,8 +61,6 @@ impl Silences {
             it.hosts.retain(|&host, _| !it.is_loss && view.silent_for(host) + slack >= it.length);
             it.is_awaited = it.hosts.keys().any(|&host| view.participates(host));
             if it.is_awaited {
-                let from = it.since.max(self.latest_at).max(step_began_at);
-                self.in_step.1 += view.now.saturating_sub(from);
                 self.latest_at = view.now;
             }
         }
@@ -89,11 +81,6 @@ impl Silences {
             self.recent.len() - 1
         });
         &mut self.recent[nth]
-    }
-
-    /// For how long the step in flight has had a silent participant.
-    pub fn time_in_step(&self) -> Duration {
-        self.in_step.1
     }
 
     /// Whether the step still waits for a host that was silent already at this time.

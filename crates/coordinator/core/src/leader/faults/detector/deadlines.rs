@@ -114,15 +114,22 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
         pass.filter(|_| view.has_gradient(host)).or(waiting)
     };
     let finished = working.iter().filter(|&it| view.has_finished(it) || owed::is_held_up(view, it));
-    let times: Vec<_> =
-        finished.filter_map(|it| view.speakers(it).filter_map(time).max()).collect();
+    let (times, finished_at): (Vec<_>, Vec<_>) = finished
+        .filter_map(|group| {
+            let finished_at = view.speakers(group).map(|it| view.session(it).finished_at);
+            view.speakers(group).filter_map(time).max().zip(finished_at.max())
+        })
+        .unzip();
     let hosts = || working.iter().flat_map(|group| view.speakers(group));
     let compute = median(times.iter().copied()).or_else(|| median(hosts().filter_map(time)));
     let uneven = run_state.unevenness(compute.unwrap_or_default());
     let margin_max = view.timeouts().late_max.max(uneven * 5 / 4);
     let is_blocked = |host| view.activity(host).waits_for == Some(Blocker::Collective);
     let is_comparable = compute.is_some() || !step.is_zero() && hosts().any(is_blocked);
-    let progress = StepProgress { finished: times.len(), total: working.len(), pass: compute };
+    let waits = finished_at.into_iter().map(|it| view.now.saturating_sub(it + uneven));
+    let waited = median(waits).unwrap_or_default();
+    let progress =
+        StepProgress { finished: times.len(), total: working.len(), pass: compute, waited };
     // Deputies have yet to run the rest of their hook, so they do not show how long an update takes.
     let is_update_untimed = run_state.deputies().any(|it| owed::waits_in_hook(view, it))
         && !working.iter().any(|it| view.has_finished(it));

@@ -192,7 +192,7 @@ pub fn patience_with_silence(view: View) -> Duration {
     let has_changed = timing.round_began_at > timing.step_began_at
         && timing.silences.began_before(timing.round_began_at);
     let is_paid = has_changed || view.working_speakers().any(has_failed);
-    match group.filter(|_| !view.is_paused() && !is_paid) {
+    match group.filter(|_| !view.is_paused() && !is_paid && !view.is_under_notice()) {
         Some(group) => {
             // A run that must pause for the group goes on with it, and misses none of its batches.
             let absent = usize::from(view.run_state.participants().len() > view.quorum());
@@ -210,13 +210,15 @@ pub struct StepProgress {
     pub total: usize,
     /// The median pass of the groups that have finished, or else of the ranks that have.
     pub pass: Option<Duration>,
+    /// For how long the median of the finished groups has waited, beyond what uneven work explains.
+    pub waited: Duration,
 }
 
 /// How much longer than its peers a participant may take. Once half of the groups have finished, the step
 /// waits until that has cost as much as evicting the others would, and in any case beyond the usual noise.
 pub fn margin(view: View, group: GroupId, progress: StepProgress) -> Duration {
     let (timing, timeouts) = (view.timing(), view.timeouts());
-    let StepProgress { finished, total, pass } = progress;
+    let StepProgress { finished, total, pass, waited } = progress;
     let step = timing.step.get().max(pass.unwrap_or_default());
     let price =
         view.price_of_eviction(group, total.saturating_sub(finished), step).min(view.wait_max());
@@ -235,9 +237,10 @@ pub fn margin(view: View, group: GroupId, progress: StepProgress) -> Duration {
     let retries = (timing.admissions + timing.redos).saturating_sub(1);
     let first_step = timeouts.first_step * view.run_state.is_loading().into();
     let margin = doubled(margin, retries).min(timeouts.late_max).max(margin);
-    // A host does not count the time for which it has stalled.
-    let spent = view.time_before_redo().max(timing.silences.time_in_step());
-    let left = if spent.is_zero() { Duration::MAX } else { view.wait_left(spent) };
+    let left = match view.time_before_redo() {
+        Duration::ZERO => view.last_margin(waited).unwrap_or(Duration::MAX),
+        spent => view.wait_left(spent),
+    };
     margin.min(left) + first_step
 }
 
