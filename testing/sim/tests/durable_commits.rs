@@ -223,6 +223,22 @@ fn a_disk_that_stays_slow_gets_no_stripe_back_until_it_has_recovered() {
     assert_eq!(world.run_until(SECOND * 70, |it| !has_failed(it)), Ok(true));
 }
 
+#[test]
+fn a_power_cut_just_after_a_slow_disk_has_lost_its_stripe_redoes_nothing() {
+    let has_failed = |it: &World| !it.run_state().unwrap().stored_sums().failed_disks().is_empty();
+    for (ranks, own_exchange) in [(1, false), (2, true)] {
+        for delay_ms in [0, 2, 50, 104, 110, 150, 210, 320] {
+            let (compute_time, sum_sync_time) = (SECOND / 10, SECOND / 200);
+            let shape = Shape { own_exchange, compute_time, sum_sync_time, ..shape(4, ranks) };
+            let mut world = at_step(shape, delay_ms, 3);
+            world.slow_sum_disk(writers(&world)[0], 50);
+            assert_eq!(world.run_until(SECOND * 5, has_failed), Ok(true));
+            assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+            assert_power_cut_redoes_nothing(&mut world);
+        }
+    }
+}
+
 /// Their stripes are cut in halves, and a sound disk takes 5 ms for each.
 fn with_halves(groups: u32, ranks: u32, compute_time: Duration) -> Shape {
     let mut shape = Shape { compute_time, ballast_bytes: 2_200_000, ..shape(groups, ranks) };
