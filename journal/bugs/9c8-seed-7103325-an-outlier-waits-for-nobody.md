@@ -14,3 +14,5 @@ A group is not returning while one of its hosts is blamed for its links, and has
 **Cost.** If such a host's links heal within the 50 s, an outlier that the lone group has got twice may commit unchecked, as it does while the other group is dead.
 
 **What stays.** The wait is as long as before for a machine that may come: a slow spare, or a group whose host is alive and hangs. A shorter one would commit an unchecked outlier wherever that needs so long.
+
+**Since then,** a host that has ignored its abort for `late_max_s` and a pass counts as a dead one, which is what it must become. The seeds 7700414 and 7701634 had waited over 30 s for one. The cost is that of a dead group.

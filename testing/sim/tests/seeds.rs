@@ -156,3 +156,9 @@ fn slow_disks_have_no_exchange_redone() {
 fn a_host_that_hangs_in_an_evaluation_is_replaced_however_short_the_steps_are() {
     assert_eq!(campaign(95_003_164..95_003_165, 1).failures, []);
 }
+
+/// The other group's host hangs for good, and no spare can take its slot.
+#[test]
+fn a_lone_groups_outlier_does_not_wait_for_a_host_that_ignores_its_abort() {
+    assert_eq!(campaign([7_700_414, 7_701_634].into_iter(), 2).failures, []);
+}

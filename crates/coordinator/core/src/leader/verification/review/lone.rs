@@ -120,15 +120,18 @@ fn lone_group(view: View) -> Option<GroupId> {
 }
 
 /// A host whose links or passes have failed again, in this very step, is as far away as a dead one. After an
-/// earlier step's failure they may have healed.
+/// earlier step's failure they may have healed. So is one that has long ignored an abort, since its process must end.
 fn is_a_group_returning(view: View) -> bool {
     let step = view.run_state.position();
+    // A sound pass may notice the abort only at its end.
+    let abort_max = view.timeouts().late_max + view.longest_pass();
     let may_come = |host| {
         let record = view.run_state.assignments().host(host);
         let has_failed = matches!(record.blamed, Some(Cause::Unreachable | Cause::PassFailed))
             && record.failure_count > 1
             && record.recent_failure(step) == Some(step);
-        view.is_alive(host) && !has_failed
+        let is_hung = view.activity(host).cancelled_for.is_some_and(|it| it > abort_max);
+        view.is_alive(host) && !has_failed && !is_hung
     };
     view.absent_groups().any(|it| view.is_every_rank(it, may_come))
 }
