@@ -22,6 +22,7 @@ from spareline.checks.probes import Probes
 from spareline.checks.rows import Stats
 from spareline.checks.saved_values import within
 from spareline.checks.stray_writes import restart_if_flipped
+from spareline.checks.structure import Structure
 from spareline.checks.unsaved_tensors import SAVE_IT, UnsavedTensors, find_instances
 from spareline.checks.unsaved_variables import Finding, Script, UnsavedVariables
 from spareline.data.batch import BatchId
@@ -68,6 +69,7 @@ class LoopChecks:
         self._tensors: UnsavedTensors | None = None
         self._variables: UnsavedVariables | None = None
         self._zeros: KeptZeros | None = None
+        self._structure: Structure | None = None
         self._on_step = on_step
         self._first_pass: FirstPass | None = None
         #: Describes the values that the first pass may have read, if all of them are known.
@@ -171,6 +173,8 @@ class LoopChecks:
         if not self._is_warmup:
             self.switches.end()
             self._check_switched_back()
+            if self._structure is not None:
+                self._structure.check()
             if self._zeros is not None:
                 self._zeros.fill()
         for name, parameter in self._state.frozen.items():
@@ -248,11 +252,12 @@ class LoopChecks:
     def _begin_watching(self) -> None:
         """What the first pass has changed is set-up, which every new host does too."""
         self._has_begun_watching = True
+        optimizers = [it for it in self._saved if isinstance(it, Optimizer)]
+        self._structure = Structure(self._state.inventory, optimizers)
         if Check.HIDDEN_STATE.is_on:
             with self._watching():
                 first_pass, self._first_pass = self._first_pass, None
                 self._variables = UnsavedVariables(self._script(), self._state, self._ignored)
-                optimizers = [it for it in self._saved if isinstance(it, Optimizer)]
                 frozen = self._state.frozen
                 trained = {k: p for k, p in self._state.parameters.items() if k not in frozen}
                 self._zeros = KeptZeros(self._variables.calls("zero_grad"), optimizers, trained)

@@ -253,6 +253,11 @@ OPTIMIZER_NOTES = frozenset(
 )
 
 
+def own_parameters(module: nn.Module) -> Any:
+    """The module's table itself."""
+    return module._parameters
+
+
 def structure(module: nn.Module) -> dict[str, dict[Any, Any]]:
     """Copies of the module's own tables, by what they hold."""
     forward = {**module._forward_pre_hooks, **module._forward_hooks}

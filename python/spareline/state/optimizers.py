@@ -41,6 +41,11 @@ def named_wrapped(optimizer: Optimizer, prefix: str) -> dict[str, Optimizer]:
     return dict(found)
 
 
+def list_parameters(optimizers: Sequence[Optimizer]) -> list[set[int]]:
+    """Those of each parameter group, by identity."""
+    return [set(map(id, group["params"])) for each in optimizers for group in each.param_groups]
+
+
 def unsaved_tensors(optimizer: Optimizer) -> dict[str, int]:
     """The digest of each tensor that the optimizer keeps outside its `state` and `param_groups`."""
     trained = {storage_address(p) for group in optimizer.param_groups for p in group["params"]}
