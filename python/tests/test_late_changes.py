@@ -1,4 +1,4 @@
-"""A loop that changes the parameters or the optimizer's entries is refused before its next vote."""
+"""A loop that changes which tensors the state has is refused before its next vote."""
 
 import copy
 from collections import defaultdict
@@ -46,6 +46,10 @@ REFUSED: dict[str, tuple[Change, str]] = {
     "a new parameter": (
         lambda model, _: setattr(model, "gate", nn.Parameter(torch.zeros(1))),
         "the parameter `gate`",
+    ),
+    "a new buffer": (
+        lambda model, _: model.register_buffer("mask", torch.ones(1)),
+        "the persistent buffer `mask`",
     ),
     "fewer params": (lambda _, it: it.param_groups[0]["params"].pop(), "`params` of an optimizer"),
     "a cleared state": (lambda _, it: it.state.clear(), "changed `optimizer.weight` outside"),

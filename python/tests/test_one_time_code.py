@@ -299,6 +299,18 @@ REFUSED = {
         0,
     ),
     "a hook at one step": ("", "if now() == 10: hook()\nPASS", "hooks", 10),
+    "a parameter's hook at one step": (
+        "",
+        "if now() == 10: model.bias.register_hook(lambda it: it * 3)\nPASS",
+        "hooks",
+        10,
+    ),
+    "an optimizer's hook at one step": (
+        "def clamp(*_): model.bias.data.clamp_(max=0)",
+        "if now() == 10: optimizer.register_step_post_hook(clamp)\nPASS",
+        "hooks",
+        10,
+    ),
     "another module": (
         "model.last = torch.nn.Tanh()",
         "if now() == 10: model.last = torch.nn.ReLU()\nbatch = model.last(batch)\nPASS",

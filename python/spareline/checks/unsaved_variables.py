@@ -120,6 +120,8 @@ class UnsavedVariables:
         self._children = list(map(torch_compat.children_table, state.attributes.modules()))
         self._hook_tables = [it for each in state.attributes.modules() for it in hook_tables(each)]
         self._structure = Tables([*self._children, *self._hook_tables])
+        #: How many hooks each parameter has, and the optimizers' hooks.
+        self._other_hooks: tuple[list[int], list[object]] = [], []
         #: It keeps a new module or hook from getting the address of an old one.
         self._held: list[object] = []
         self._parts: dict[str, list[int]] = {}
@@ -240,16 +242,21 @@ class UnsavedVariables:
         return names
 
     def rebuilt(self) -> list[Finding]:
-        """Whether the script has given the model a hook or a module that a new host would lack.
+        """Whether the script has added a hook or a module that a new host would lack.
 
         Behind a flag that the script has named, each process does that for itself.
         """
-        if not self._structure.changed():
+        parameters, of_optimizers = self._state.parameters.values(), _step_hooks(self._entries)
+        others = torch_compat.count_gradient_hooks(parameters), of_optimizers
+        if not self._structure.changed() and others == self._other_hooks:
             return []
+        self._other_hooks = others
         # A module that is set to `None` leaves its name in the table.
         listed = chain.from_iterable(map(dict.values, self._children))
         children = [it for it in listed if it is not None]
         hooks = list(chain.from_iterable(map(dict.values, filter(None, self._hook_tables))))
+        hooks += (it for each in parameters for _, it in torch_compat.gradient_hooks(each))
+        hooks += of_optimizers
         is_own = cache(self._search.is_own)
         own = [id(it) for it in hooks if is_own(getattr(it, "__module__", None))]
         before, self._parts = self._parts, {"modules": list(map(id, children)), "hooks": own}
@@ -461,13 +468,16 @@ def _is_table(value: object) -> TypeGuard[Tensor]:
     return type(value) is Tensor and not value.is_nested and value.grad_fn is None
 
 
-def _hooks(entries: Sequence[object]) -> list[object]:
-    """The code of the optimizers and the schedulers, which every host runs in an update."""
+def _step_hooks(entries: Sequence[object]) -> list[object]:
     optimizers = (it for it in entries if isinstance(it, Optimizer))
     hookable = filter(torch_compat.takes_step_hooks, optimizers)
-    hooks = [hook for each in hookable for hook in torch_compat.step_hooks(each)]
+    return [hook for each in hookable for hook in torch_compat.step_hooks(each)]
+
+
+def _hooks(entries: Sequence[object]) -> list[object]:
+    """The code of the optimizers and the schedulers, which every host runs in an update."""
     methods = (getattr(each, name, None) for each in entries for name in ("step", "step_update"))
-    return [*hooks, *filter(callable, methods)]
+    return [*_step_hooks(entries), *filter(callable, methods)]
 
 
 def _schedules(entries: Sequence[object]) -> list[object]:
