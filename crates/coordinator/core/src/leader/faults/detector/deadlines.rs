@@ -481,10 +481,3 @@ pub fn check_last_copy(view: View, host: HostId) -> Option<Suspicion> {
     let deadline = Deadline { host, activity, limit, peers_took: None };
     (is_stuck && is_behind).then(|| deadline.suspicion(Severity::Failed, Cause::Hung, 0))
 }
-
-/// Whether a spare's trainer is still occupied, as with the task that cost the host its slot.
-pub fn is_busy(view: View, host: HostId) -> bool {
-    let Activity { phase, elapsed, .. } = view.session(host).report.activity;
-    let times = view.working_speakers().filter_map(|(_, it)| view.activity(it).times.get(phase));
-    phase != HostPhase::Idle && elapsed > view.heartbeat_timeout + median(times).unwrap_or_default()
-}

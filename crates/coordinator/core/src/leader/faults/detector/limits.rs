@@ -183,7 +183,7 @@ pub fn least_silence(view: View) -> Duration {
         .min(timing.blocking_timeout)
 }
 
-/// How long a silent participant is waited for. `hosts/silences.rs` has the rule.
+/// How long a silent participant is waited for. `hosts/silences/` has the rule.
 pub fn patience_with_silence(view: View) -> Duration {
     // Once a collective has broken or the round has changed, the groups connect again in any case.
     let has_failed =

@@ -9,7 +9,7 @@ use std::{
 
 use spareline_protocol::{Activity, Blocker, HostId, HostPhase, TroubleKind};
 
-use super::{Severity, Suspicion, deadlines::is_busy};
+use super::{Severity, Suspicion, busy::is_busy};
 use crate::{
     leader::View,
     run_state::{Cause, Evidence, FaultRecord, Role},

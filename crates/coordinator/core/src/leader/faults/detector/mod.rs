@@ -3,6 +3,7 @@
 //! This file checks connections, heartbeats and what hosts say about themselves. The detector
 //! decides nothing: `response` weighs its suspicions against outages and the quorum.
 
+mod busy;
 mod deadlines;
 mod failing_passes;
 mod lateness;
@@ -17,7 +18,8 @@ use std::time::Duration;
 use spareline_protocol::{HostId, TroubleKind};
 
 pub(crate) use self::{
-    deadlines::{check_last_copy, is_busy},
+    busy::is_busy,
+    deadlines::check_last_copy,
     failing_passes::hosts_to_try_elsewhere,
     lateness::{blame_hiccups, long_batch, own_passes},
     limits::{least_silence, patience_with_silence, time_alone},

@@ -5,14 +5,14 @@
 //! for as long as would have cost least over all of them. While that leaves a choice, it waits as long as the
 //! eviction would cost. A new leader begins anew.
 
+mod watch;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
 use spareline_protocol::{HostId, Incarnation, Now};
-
-use super::{Presence, View};
 
 const SILENCES_KEPT: usize = 32;
 /// The next stall may well be this much longer than those that were seen.
@@ -38,34 +38,6 @@ pub(crate) struct Silences {
 }
 
 impl Silences {
-    /// Follows the participants that have been silent for longer than `least`.
-    pub fn observe(&mut self, view: View, least: Duration) {
-        let incarnation = |host| view.run_state.assignments().host(host).peer.incarnation;
-        let slack = view.run_state.spec().heartbeat() * 2;
-        for (_, host) in view.working_speakers() {
-            let silent_for = view.silent_for(host);
-            if silent_for > least
-                && view.session(host).link.is_some()
-                && !self.recent.iter().any(|it| it.hosts.contains_key(&host))
-            {
-                let since = view.now.saturating_sub(silent_for);
-                self.begun_at(since, slack).hosts.insert(host, incarnation(host));
-            }
-        }
-        for it in self.recent.iter_mut().filter(|it| !it.hosts.is_empty()) {
-            it.length = view.now.saturating_sub(it.since);
-            it.is_loss = it.length > view.timeouts().late_max
-                || it.hosts.iter().any(|(&host, &process)| {
-                    incarnation(host) != process || view.presence(host) == Presence::Closed
-                });
-            it.hosts.retain(|&host, _| !it.is_loss && view.silent_for(host) + slack >= it.length);
-            it.is_awaited = it.hosts.keys().any(|&host| view.participates(host));
-            if it.is_awaited {
-                self.latest_at = view.now;
-            }
-        }
-    }
-
     fn begun_at(&mut self, since: Now, slack: Duration) -> &mut Silence {
         let is_same = |it: &Silence| !it.hosts.is_empty() && it.since.abs_diff(since) <= slack;
         let nth = self.recent.iter().position(is_same).unwrap_or_else(|| {
