@@ -110,6 +110,12 @@ fn the_store_stands_in_for_a_copy_that_hangs_past_its_share_of_the_notice() {
     assert_eq!(campaign(6_900_002_001_446..6_900_002_001_447, 1).failures, []);
 }
 
+/// A stop saves a listed step again while all disks are full, and they then get room.
+#[test]
+fn a_checkpoint_is_repaired_from_shards_that_are_only_in_memory() {
+    assert_eq!(campaign(7_900_003_532..7_900_003_533, 1).failures, []);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..10 {

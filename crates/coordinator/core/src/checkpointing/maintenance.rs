@@ -203,7 +203,8 @@ impl CheckpointManager {
                 && !self.is_saving_for_stop(cluster)
             {
                 allowed -= 1;
-                self.copy(now, cluster, separation, placed.shard, &holders);
+                let senders = self.inventories.senders(cluster, &placed.shard);
+                self.copy(now, cluster, separation, placed.shard, &senders);
             }
         }
         if !moved.is_empty() && !self.proposals.is_moving() {
