@@ -110,6 +110,12 @@ fn the_store_stands_in_for_a_copy_that_hangs_past_its_share_of_the_notice() {
     assert_eq!(campaign(6_900_002_001_446..6_900_002_001_447, 1).failures, []);
 }
 
+/// The main group's rank 0 dies in its hook, and its rank 1 becomes rank 0 of a deputy.
+#[test]
+fn a_host_that_changes_its_rank_does_not_vouch_for_that_ranks_hook() {
+    assert_eq!(campaign(7_900_000_492..7_900_000_493, 1).failures, []);
+}
+
 /// A stop saves a listed step again while all disks are full, and they then get room.
 #[test]
 fn a_checkpoint_is_repaired_from_shards_that_are_only_in_memory() {

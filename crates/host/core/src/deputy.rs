@@ -31,6 +31,8 @@ pub struct Hooks {
     finished: Option<(Step, Rank)>,
     /// See [`FollowUp::hooked`].
     hooked: Step,
+    /// The lane in which the host has met the latest commit.
+    lane: Option<Rank>,
     /// The latest commit, if the script has said that the work in its hook is lost.
     lost: Option<Step>,
     /// Whether the script waits for its turn, and has done so for longer than a heartbeat.
@@ -62,6 +64,7 @@ impl Hooks {
     /// `voted_as` is the slot in which the host has voted for the step.
     pub fn on_commit(&mut self, view: &ClusterView, commit: &StepRecord, voted_as: Option<Slot>) {
         self.lost = None;
+        self.lane = voted_as.or(view.slot()).map(|it| it.rank).or(self.lane);
         let own = view.member_of().filter(|_| self.has_hook);
         let is_main = own.is_some() && [commit.main_group, voted_as.map(|it| it.group)] == [own; 2];
         let is_deputy = commit.deputies().any(|it| Some(it) == own);
@@ -117,6 +120,10 @@ impl Hooks {
             return false;
         }
         let before = self.report();
+        // Each rank has its own work in the hook, so that of an earlier rank does not count.
+        if self.lane.zip(view.slot()).is_some_and(|(lane, slot)| lane != slot.rank) {
+            self.hooked = Step::default();
+        }
         let (step, owed) = (view.last_committed(), view.round.owed);
         self.part.take_if(|it| {
             let is_moved = it.place.map(|it| it.0) != view.slot();

@@ -123,12 +123,14 @@ fn is_hook_finished(view: View, debt: &Debt) -> bool {
     };
     // A rank of a joint update says so only after all its mates have left the hook.
     let speaks_for_all = |host| knows(host) && view.needs_group(host) == NeedsGroup::ToUpdate;
+    // A host knows only of its own lane, and its report may be older than its slot.
+    let knows_of_slot = |host| knows(host) && view.run_state.had_slot_in_latest_step(host);
     debt.owners().any(|it| is_every(view, it, knows))
         || view
             .run_state
             .deputies()
             .chain(view.run_state.latest_main_group())
-            .any(|it| view.is_every_rank(it, knows) || view.members(it).any(speaks_for_all))
+            .any(|it| view.is_every_rank(it, knows_of_slot) || view.members(it).any(speaks_for_all))
 }
 
 /// A pause evicts nobody, so the log may not show that the owner has died or hangs.

@@ -1,8 +1,8 @@
 //! Who [owes](spareline_protocol::Owed) what follows the latest step, and whether that group is lost.
 
-use spareline_protocol::{GroupId, GroupSet, Hook, Owed, Step, StepRecord};
+use spareline_protocol::{GroupId, GroupSet, Hook, HostId, Owed, Step, StepRecord};
 
-use super::{Change, Debt, Membership, RunState, Settlement, Unfinished};
+use super::{Change, Debt, Membership, Role, RunState, Settlement, Unfinished};
 
 /// One lost step is enough to fail the job, so further ones need not all be named.
 const LOST_MAX: usize = 16;
@@ -34,6 +34,12 @@ impl RunState {
     /// The group that has applied the latest step as the main one. In a replay it need not be the owner.
     pub(crate) fn latest_main_group(&self) -> Option<GroupId> {
         self.latest_record()?.main_group.filter(|it| it.0 < self.spec.groups)
+    }
+
+    /// Whether the host has had its slot since the generation in which the latest step committed.
+    pub(crate) fn had_slot_in_latest_step(&self, host: HostId) -> bool {
+        let Role::Assigned { since, .. } = self.assignments.host(host).role else { return false };
+        self.latest_record().is_some_and(|it| since <= it.generation)
     }
 
     /// `None` if the hosts have loaded the step.
