@@ -12,6 +12,7 @@ from pathlib import Path
 import torch
 
 import spareline
+from spareline.host import signals
 
 out, kind = Path(sys.argv[1]), sys.argv[2]
 flags: list[bool] = []
@@ -23,11 +24,25 @@ def die_of_it(*_: object) -> None:
     signal.raise_signal(signal.SIGTERM)
 
 
+def die_beside_a_second_signal(*_: object) -> None:
+    """Another SIGTERM comes at the worst moment, just after the handler has been changed."""
+
+    def set_and_signal(*arguments: object) -> object:
+        signals._set_handler = set_handler
+        earlier = set_handler(*arguments)
+        os.kill(os.getpid(), signal.SIGTERM)
+        return earlier
+
+    set_handler, signals._set_handler = signals._set_handler, set_and_signal
+    die_of_it()
+
+
 HANDLERS = {
     "note": lambda *_: (out / "handled").touch(),
     "exit": lambda *_: sys.exit(143),
     "exit at once": lambda *_: os._exit(0),
     "die": die_of_it,
+    "die twice": die_beside_a_second_signal,
     "ignore": signal.SIG_IGN,
     "break": lambda *_: flags.append(True),
     "raise in on_step": lambda *_: flags.append(True),

@@ -44,6 +44,7 @@ def assert_saved(machines: Machines) -> None:  # noqa: F811
         "exit",
         "exit at once",
         "die",
+        "die twice",
         "ignore",
         "break",
         "raise in on_step",

@@ -32,6 +32,8 @@ _pid = 0
 _has_joined = False
 _is_after_loop = False
 _is_unanswered = False
+#: Whether the script's handler of SIGTERM is running while this process is a host.
+_is_handling = False
 _listener: "SigtermListener | None" = None
 #: What the script's handler of SIGTERM has raised while this process was a host.
 _put_off: BaseException | None = None
@@ -120,6 +122,10 @@ def _watch(*numbers: int) -> None:
 
 
 def _set_watched_handler(number: int, handler: Any, /) -> Any:
+    if _is_handling and number == signal.SIGTERM and handler == _signal.SIG_DFL:
+        # The launcher's SIGTERM often follows the scheduler's, and would end the process unsaved
+        # if it came before the listener could go first again.
+        handler = _die_unless_host
     if number in _watched and callable(handler) and not isinstance(handler, _Watched):
         handler = _Watched(handler)
     earlier = _set_handler(number, handler)
@@ -128,12 +134,18 @@ def _set_watched_handler(number: int, handler: Any, /) -> Any:
     return earlier.handler if isinstance(earlier, _Watched) else earlier
 
 
+def _die_unless_host(number: int, _: FrameType | None) -> None:
+    if _listener is None:
+        _set_handler(number, _signal.SIG_DFL)
+        signal.raise_signal(number)
+
+
 @dataclass(eq=False)
 class _Watched:
     handler: Callable[[int, FrameType | None], object]
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
-        global _is_unanswered, _put_off
+        global _is_handling, _is_unanswered, _put_off
         if number == signal.SIGTERM and _listener and not _native.has_caught_sigterm():
             # It came while this handler was being set, before the listener could go first again.
             _listener.go_first()
@@ -149,13 +161,14 @@ class _Watched:
             return
         # An exception could surface anywhere, even in the middle of an update.
         exit_at_once, os._exit = os._exit, _exit_later
+        was_handling, _is_handling = _is_handling, True
         try:
             with flags.noting(self.handler):
                 self.handler(number, frame)
         except BaseException as error:
             _put_off = _put_off or error
         finally:
-            os._exit = exit_at_once
+            os._exit, _is_handling = exit_at_once, was_handling
 
 
 def _exit_later(status: int) -> NoReturn:
