@@ -24,3 +24,8 @@ Setting the log aside as damaged would have thrown away a whole run if only `log
 ## Uploads behind gradients
 
 This one is bounded. An upload that yields still gets 4% of a full link. Once it is as overdue as a copy that pauses the run, it gets half. Giving it half from the start would slow every run whose link is full and whose checkpoints are frequent.
+
+## Two fixes that are written, but not in use
+
+- `experiments/log_id_thread.patch` lets a worker save from memory when its whole file system blocks, which then took 12 s. By our reading the history and the logs still block under `spareline launch`, and the patch slows each commit.
+- `experiments/changes_before_the_loop.patch` also refuses a parameter or buffer that is added or replaced between `Run(...)` and the end of the first pass. Its own 35 tests pass. It could refuse a trainer's set-up, and the trainers' suites have not run with it.
