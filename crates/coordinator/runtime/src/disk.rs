@@ -22,7 +22,7 @@ use crate::redo::{self, Missing, Position, Redo};
 
 /// The version of the file's format. Raise it with every change to the encoding of this file, of an
 /// entry or of the run state.
-const FORMAT_VERSION: u32 = 45;
+const FORMAT_VERSION: u32 = 46;
 
 pub const FILE: &str = "log.redb";
 const ROOM_FILE: &str = "room";
