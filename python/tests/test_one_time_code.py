@@ -305,6 +305,24 @@ REFUSED = {
         "hooks",
         10,
     ),
+    "a partial hook at one step": (
+        "from functools import partial\ndef scale(factor, it): return it * factor",
+        "if now() == 10: model.bias.register_hook(partial(scale, 3))\nPASS",
+        "hooks",
+        10,
+    ),
+    "a library's hook at one step": (
+        "",
+        "if now() == 10: model.bias.register_hook(torch.neg)\nPASS",
+        "hooks",
+        10,
+    ),
+    "a hook in the place of another": (
+        "kept = model.bias.register_hook(lambda it: it)",
+        "if now() == 10: kept.remove(); model.bias.register_hook(lambda it: it * 3)\nPASS",
+        "hooks",
+        10,
+    ),
     "an optimizer's hook at one step": (
         "def clamp(*_): model.bias.data.clamp_(max=0)",
         "if now() == 10: optimizer.register_step_post_hook(clamp)\nPASS",

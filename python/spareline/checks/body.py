@@ -59,6 +59,8 @@ class LoopChecks:
     ) -> None:
         """`saved` has the optimizers and the entries of the state."""
         self._saved, self._gradients = saved, gradients
+        self._optimizers = [it for it in saved if isinstance(it, Optimizer)]
+        self._structure = Structure(state.inventory, self._optimizers)
         self._model, self._state, self._probes = model, state, probes
         #: Where the script's code begins: its loop, or the methods of these names of some objects.
         self._roots: list[object] = []
@@ -69,7 +71,6 @@ class LoopChecks:
         self._tensors: UnsavedTensors | None = None
         self._variables: UnsavedVariables | None = None
         self._zeros: KeptZeros | None = None
-        self._structure: Structure | None = None
         self._on_step = on_step
         self._first_pass: FirstPass | None = None
         #: Describes the values that the first pass may have read, if all of them are known.
@@ -173,8 +174,7 @@ class LoopChecks:
         if not self._is_warmup:
             self.switches.end()
             self._check_switched_back()
-            if self._structure is not None:
-                self._structure.check()
+            self._structure.check()
             if self._zeros is not None:
                 self._zeros.fill()
         for name, parameter in self._state.frozen.items():
@@ -252,13 +252,11 @@ class LoopChecks:
     def _begin_watching(self) -> None:
         """What the first pass has changed is set-up, which every new host does too."""
         self._has_begun_watching = True
-        optimizers = [it for it in self._saved if isinstance(it, Optimizer)]
-        self._structure = Structure(self._state.inventory, optimizers)
         if Check.HIDDEN_STATE.is_on:
             with self._watching():
                 first_pass, self._first_pass = self._first_pass, None
                 self._variables = UnsavedVariables(self._script(), self._state, self._ignored)
-                frozen = self._state.frozen
+                frozen, optimizers = self._state.frozen, self._optimizers
                 trained = {k: p for k, p in self._state.parameters.items() if k not in frozen}
                 self._zeros = KeptZeros(self._variables.calls("zero_grad"), optimizers, trained)
                 self._gradients.own_memory.note_allocated(self._zeros.parameters)

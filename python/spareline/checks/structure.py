@@ -1,70 +1,104 @@
-"""Refuses a loop that changes which tensors the model or an optimizer has.
+"""Finds a change of what the model and the optimizers consist of, by one rule.
 
-The gradient, the update and the checkpoints go by the tensors that the `Run` was built with. So a
-new one would never be trained or saved, and a host that joins would lack the change.
+Each part must stay the object that it was. The gradient, the update and the checkpoints go by the
+tensors that the `Run` was built with. Hooks and submodules may be set up in a process's first pass,
+which every host that joins runs too.
 """
 
-from collections.abc import Sequence
-from typing import NamedTuple
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any
 
-from torch import Tensor, nn
+from torch import nn
 from torch.optim import Optimizer
 
 from spareline.heuristics import Check
-from spareline.layout import is_sharded
 from spareline.pytorch import torch_compat
-from spareline.state.model import Inventory
+from spareline.state.model import Inventory, is_excluded, plain_name
 from spareline.state.optimizers import list_parameters
 from spareline.state.tables import Tables
 
-
-class _Module(NamedTuple):
-    """Each of its tables, with what that had at first."""
-
-    prefix: str
-    parameters: dict[str, Tensor | None]
-    first_parameters: dict[str, Tensor | None]
-    buffers: dict[str, Tensor | None]
-    first_buffers: set[str]
-    module: nn.Module
+#: The hooks of these packages change no result, and come at any step.
+_OBSERVERS = ("spareline.", "transformers.utils.output_capturing.")
 
 
-class Structure:
-    """Build it after the first pass, which may do set-up."""
+class _Parts(ABC):
+    #: Gives those tables of a module that hold such parts.
+    _tables_of: Callable[[nn.Module], Iterable[Any]]
 
     def __init__(self, inventory: Inventory, optimizers: Sequence[Optimizer]) -> None:
-        self._optimizers, self._listed = optimizers, list_parameters(optimizers)
-        # FSDP2 swaps its shards for gathered parameters.
-        self._fixed = {id(it) for it in inventory.parameters.values() if not is_sharded(it)}
-        # TorchScript's tables are no dicts.
-        self._modules = [
-            _Module(prefix, parameters, dict(parameters), buffers, set(buffers), each)
-            for prefix, each in inventory.modules
-            if isinstance(parameters := torch_compat.own_parameters(each), dict)
-            if isinstance(buffers := torch_compat.own_buffers(each), dict)
-        ]
-        self._parameters = Tables(it.parameters for it in self._modules)
-        self._buffers = Tables(it.buffers for it in self._modules)
+        self._first, self._model, self._optimizers = inventory, inventory.model, optimizers
+        self._list()
+
+    @abstractmethod
+    def _parts(self) -> Iterator[tuple[str, Iterable[object]]]:
+        """The objects of each part, under the words that an error has for it."""
+
+    @abstractmethod
+    def _signs(self) -> object:
+        """It is quick, and changes with each part that is in none of the modules' tables."""
+
+    def _list(self) -> None:
+        self._modules = [it for it in self._model.modules() if not is_excluded(it)]
+        tables = (it for each in self._modules for it in type(self)._tables_of(each))
+        self._tables = Tables(it for it in tables if isinstance(it, dict))  # Not TorchScript's.
+        self._tables.changed()
+        # To hold the objects keeps new ones from getting their addresses.
+        self._held, self._seen = {k: list(v) for k, v in self._parts()}, self._signs()
+
+    def changed(self) -> list[str]:
+        """The parts that have changed since the previous call."""
+        if not self._tables.changed() and self._signs() == self._seen:
+            return []
+        before = self._held
+        self._list()
+        old, new = ({k: list(map(id, v)) for k, v in it.items()} for it in (before, self._held))
+        return [it for it in old | new if old.get(it) != new.get(it)]
+
+
+class Structure(_Parts):
+    """The tensors, and the modules' classes. Build it with the `Run`."""
+
+    _tables_of = torch_compat.tables_of_weights
+
+    def _parts(self) -> Iterator[tuple[str, Iterable[object]]]:
+        shards = torch_compat.fsdp_shards(self._model)
+        for path, each in self._model.named_parameters(remove_duplicate=False):
+            yield f"the parameter `{plain_name(path)}`", [shards.get(id(each), each)]
+        for path, module in self._model.named_modules():
+            for key in () if is_excluded(module) else torch_compat.persistent_buffers(module):
+                yield f"the persistent buffer `{plain_name(f'{path}.{key}').lstrip('.')}`", [module]
+        for prefix, module in self._first.modules:
+            yield f"the class of `{prefix.removesuffix('.') or 'the model'}`", [type(module)]
+        groups = (it["params"] for each in self._optimizers for it in each.param_groups)
+        yield "the `params` of an optimizer", (p for it in groups for p in [*sorted(it, key=id), 0])
+
+    def _signs(self) -> object:
+        kinds, buffers = list(map(type, self._modules)), torch_compat.count_buffers(self._modules)
+        return kinds, buffers, list_parameters(self._optimizers)
 
     def check(self) -> None:
-        if list_parameters(self._optimizers) != self._listed:
-            _refuse("changed the `params` of an optimizer")
-        for index in self._parameters.changed():
-            prefix, now, first, *_ = self._modules[index]
-            for key in first | now:
-                old, new = first.get(key), now.get(key)
-                if old is not new and (old is None or new is None or id(old) in self._fixed):
-                    _refuse(f"added, removed or replaced the parameter `{prefix}{key}`")
-        for index in self._buffers.changed():
-            prefix, *_, buffers, known, module = self._modules[index]
-            for key in buffers.keys() - known - torch_compat.non_persistent_buffers(module):
-                _refuse(f"added the persistent buffer `{prefix}{key}`")
+        for part in self.changed():
+            Check.MODEL_CHANGES.refuse(
+                f"since it built the Run, the script has changed {part}, which cannot be saved",
+                "finish the model and the optimizers before you build the Run; in "
+                "Run(on_step=...), write into a tensor with copy_, or switch its requires_grad",
+            )
 
 
-def _refuse(what: str) -> None:
-    Check.MODEL_CHANGES.refuse(
-        f"the loop has {what}, which cannot be saved, so a host that joins later would train "
-        "another model",
-        "give the model and the optimizers all their tensors before you build the Run; in "
-        "Run(on_step=...), write into one with copy_, or switch its requires_grad",
-    )
+class Wiring(_Parts):
+    """The submodules and the hooks. Build it after the first pass."""
+
+    _tables_of = torch_compat.tables_of_wiring
+
+    def _parts(self) -> Iterator[tuple[str, Iterable[object]]]:
+        yield "modules", (it for each in self._modules for it in each.children())
+        tables = (it for each in self._modules for it in torch_compat.hook_tables(each))
+        hooks = [*(it for each in tables for it in each.values()), *self._signs()]
+        packages = ((it, getattr(getattr(it, "func", it), "__module__", "")) for it in hooks)
+        yield "hooks", (it for it, name in packages if not f"{name}.".startswith(_OBSERVERS))
+
+    def _signs(self) -> list[object]:
+        hookable = filter(torch_compat.takes_step_hooks, self._optimizers)
+        of_steps = (it for each in hookable for it in torch_compat.step_hooks(each))
+        return [*torch_compat.all_gradient_hooks(self._first.parameters.values()), *of_steps]

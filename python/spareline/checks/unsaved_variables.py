@@ -9,7 +9,7 @@ import ast
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
-from functools import cache, partial
+from functools import partial
 from itertools import chain, compress, count
 from operator import call, is_not
 from typing import NamedTuple, TypeGuard
@@ -29,6 +29,7 @@ from spareline.checks.rows import Rows
 from spareline.checks.saved_values import SavedValues, names_in_methods, within
 from spareline.checks.scopes import Scopes
 from spareline.checks.stops import kept_for_a_stop
+from spareline.checks.structure import Wiring
 from spareline.checks.variables import (
     ANY_ATTRIBUTE,
     COLLECTIONS,
@@ -38,12 +39,10 @@ from spareline.checks.variables import (
     SCALARS,
     Search,
     Variable,
-    hook_tables,
     is_same,
 )
 from spareline.pytorch import torch_compat
 from spareline.state.state import State
-from spareline.state.tables import Tables
 
 
 class Finding(NamedTuple):
@@ -117,15 +116,7 @@ class UnsavedVariables:
         self._counts = {name: (get, get()) for name, get in used.items() if type(get()) is int}
         #: The modules outside the model that training may run.
         self.used_modules = {it for it in search.of_libraries if self._is_used(it)}
-        self._children = list(map(torch_compat.children_table, state.attributes.modules()))
-        self._hook_tables = [it for each in state.attributes.modules() for it in hook_tables(each)]
-        self._structure = Tables([*self._children, *self._hook_tables])
-        #: How many hooks each parameter has, and the optimizers' hooks.
-        self._other_hooks: tuple[list[int], list[object]] = [], []
-        #: It keeps a new module or hook from getting the address of an old one.
-        self._held: list[object] = []
-        self._parts: dict[str, list[int]] = {}
-        self.rebuilt()
+        self._wiring = Wiring(state.inventory, [it for it in entries if isinstance(it, Optimizer)])
         #: The shapes of the modules' tables, which change when a cache is built anew.
         self._shapes = {id(it): _shapes_in(it) for it in state.attributes.modules()}
         for values in search.bound.values():
@@ -246,22 +237,7 @@ class UnsavedVariables:
 
         Behind a flag that the script has named, each process does that for itself.
         """
-        parameters, of_optimizers = self._state.parameters.values(), _step_hooks(self._entries)
-        others = torch_compat.count_gradient_hooks(parameters), of_optimizers
-        if not self._structure.changed() and others == self._other_hooks:
-            return []
-        self._other_hooks = others
-        # A module that is set to `None` leaves its name in the table.
-        listed = chain.from_iterable(map(dict.values, self._children))
-        children = [it for it in listed if it is not None]
-        hooks = list(chain.from_iterable(map(dict.values, filter(None, self._hook_tables))))
-        hooks += (it for each in parameters for _, it in torch_compat.gradient_hooks(each))
-        hooks += of_optimizers
-        is_own = cache(self._search.is_own)
-        own = [id(it) for it in hooks if is_own(getattr(it, "__module__", None))]
-        before, self._parts = self._parts, {"modules": list(map(id, children)), "hooks": own}
-        self._held = [*children, *hooks]
-        names = {k for k, v in before.items() if v != self._parts[k]} - heuristics.host_locals
+        names = set(self._wiring.changed()) - heuristics.host_locals
         return [Finding("model's", it) for it in sorted(names) if self._named_changed_in is None]
 
     def can_repeat_switches(self, step: int) -> bool:
@@ -468,16 +444,12 @@ def _is_table(value: object) -> TypeGuard[Tensor]:
     return type(value) is Tensor and not value.is_nested and value.grad_fn is None
 
 
-def _step_hooks(entries: Sequence[object]) -> list[object]:
-    optimizers = (it for it in entries if isinstance(it, Optimizer))
-    hookable = filter(torch_compat.takes_step_hooks, optimizers)
-    return [hook for each in hookable for hook in torch_compat.step_hooks(each)]
-
-
 def _hooks(entries: Sequence[object]) -> list[object]:
     """The code of the optimizers and the schedulers, which every host runs in an update."""
     methods = (getattr(each, name, None) for each in entries for name in ("step", "step_update"))
-    return [*_step_hooks(entries), *filter(callable, methods)]
+    optimizers = (it for it in entries if isinstance(it, Optimizer))
+    hooks = map(torch_compat.step_hooks, filter(torch_compat.takes_step_hooks, optimizers))
+    return [*chain.from_iterable(hooks), *filter(callable, methods)]
 
 
 def _schedules(entries: Sequence[object]) -> list[object]:

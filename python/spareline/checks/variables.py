@@ -286,7 +286,9 @@ class Search:
     def _visit_module(self, module: nn.Module) -> None:
         table, is_inside = vars(module), id(module) in self.in_model
         self._follow(None, type(module))
-        self._follow(None, *(it for each in hook_tables(module) for it in each.values()))
+        self._follow(
+            None, *(it for each in torch_compat.hook_tables(module) for it in each.values())
+        )
         if is_excluded(module):
             return
         for key, child in module.named_children():
@@ -413,12 +415,6 @@ class Search:
         is_new = id(owner) not in self._visited
         self._visited.add(id(owner))
         return is_new
-
-
-def hook_tables(module: nn.Module) -> list[dict[int, object]]:
-    """Its forward and backward hooks."""
-    keys = (it for it in OF_EVERY_MODULE if it.endswith(("ward_hooks", "ward_pre_hooks")))
-    return [vars(module)[key] for key in sorted(keys)]
 
 
 def local_symbol(name: str, code: CodeType) -> str:

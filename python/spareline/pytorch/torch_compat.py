@@ -18,7 +18,7 @@ from copy import copy
 from datetime import timedelta
 from functools import partial, wraps
 from importlib import import_module
-from itertools import repeat
+from itertools import chain, repeat
 from operator import attrgetter
 from types import ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
@@ -230,9 +230,26 @@ def count_all_writes(tensors: Collection[Tensor]) -> list[int]:
             return [0 if each.is_inference() else each._version for each in tensors]
 
 
-def children_table(module: nn.Module) -> dict[str, nn.Module | None]:
-    """The table itself, which shows a later change."""
-    return module._modules
+def tables_of_weights(module: nn.Module) -> list[Any]:
+    """Its tables of submodules and parameters themselves, which show a later change."""
+    return [module._modules, module._parameters]
+
+
+def tables_of_wiring(module: nn.Module) -> list[Any]:
+    return [module._modules, *hook_tables(module)]
+
+
+def hook_tables(module: nn.Module) -> list[dict[int, Any]]:
+    backward = module._backward_hooks, module._backward_pre_hooks
+    return [*backward, module._forward_hooks, module._forward_pre_hooks]
+
+
+def persistent_buffers(module: nn.Module) -> list[str]:
+    return [key for key, _ in module._buffers.items() if key not in non_persistent_buffers(module)]
+
+
+def count_buffers(modules: Iterable[nn.Module]) -> list[int]:
+    return list(map(len, map(attrgetter("_buffers"), modules)))
 
 
 def own_buffers(module: nn.Module) -> dict[str, Tensor | None]:
@@ -253,11 +270,6 @@ OPTIMIZER_NOTES = frozenset(
 )
 
 
-def own_parameters(module: nn.Module) -> Any:
-    """The module's table itself."""
-    return module._parameters
-
-
 def structure(module: nn.Module) -> dict[str, dict[Any, Any]]:
     """Copies of the module's own tables, by what they hold."""
     forward = {**module._forward_pre_hooks, **module._forward_hooks}
@@ -273,6 +285,12 @@ def gradient_hooks(parameter: Tensor) -> list[tuple[int, object]]:
     """Each with the number of its handle."""
     tables = parameter._backward_hooks, parameter._post_accumulate_grad_hooks
     return [each for table in tables for each in (table or {}).items()]
+
+
+def all_gradient_hooks(parameters: Iterable[Tensor]) -> list[object]:
+    with torch._C.DisableTorchFunction():
+        tables = map(attrgetter("_backward_hooks", "_post_accumulate_grad_hooks"), parameters)
+        return [*chain.from_iterable(map(dict.values, filter(None, chain.from_iterable(tables))))]
 
 
 def count_gradient_hooks(parameters: Iterable[Tensor]) -> list[int]:
@@ -828,6 +846,19 @@ def fsdp_modules(model: nn.Module) -> list[Any]:
     from torch.distributed.fsdp import FSDPModule
 
     return [module for module in model.modules() if isinstance(module, FSDPModule)]
+
+
+def fsdp_shards(model: nn.Module) -> dict[int, Tensor]:
+    """Each shard, under the identity of any gathered parameter that FSDP2 puts in its place."""
+    modules = fsdp_modules(model) if "torch.distributed.fsdp" in sys.modules else []
+    groups = [group for each in modules for group in _param_groups(each._get_fsdp_state())]
+    return {
+        id(gathered): each.sharded_param
+        for group in groups
+        for each in group.fsdp_params
+        for name in ("_unsharded_param", "_sharded_post_forward_param")
+        if (gathered := getattr(each, name, None)) is not None
+    }
 
 
 def resharding(modules: Iterable[Any]) -> Callable[[], None]:
