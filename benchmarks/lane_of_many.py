@@ -1,8 +1,8 @@
 """Makes a lone group do the arithmetic of a whole lane, so that one GPU can show what that costs.
 
 A lone group skips the exchange's checksums and additions. After `install`, Spareline's own code
-does them for each slice, from its own hooks and on its own stream. Nothing is sent, so each slice
-keeps this group's gradient, and the weights stay right. NCCL's own work is missing.
+does them for each portion, from its own hooks and on its own stream. Nothing is sent, so each
+portion keeps this group's gradient, and the weights stay right. NCCL's own work is missing.
 """
 
 from weakref import WeakKeyDictionary
@@ -42,7 +42,7 @@ def _shadow_of(lone: Reduction, groups: int) -> Reduction:
     """It fills the lone group's buffer, and leaves there what that one's report needs."""
     kind = BackendAllReduce if isinstance(lone, BackendAllReduce) else OrderedExchange
     allotment = Allotment(groups, range(groups))
-    shadow = kind(lone._settings, SilentLane(groups), allotment, lone._on_slice)
+    shadow = kind(lone._settings, SilentLane(groups), allotment, lone._on_portion)
     own = lone._passes
     passes = shadow._open_passes = type(own)(lone._settings, own.flat, 0, allotment)
     own.hashes, own.squares = passes.hashes, passes.squares

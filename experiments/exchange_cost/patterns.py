@@ -39,15 +39,15 @@ def peer_by_peer(group, into, of):
 
 
 def ordered(group, flat, mib, launch=all_at_once, ahead=1):
-    slices, scattering, gathering = flat.split(mib << 18), [], []
+    portions, scattering, gathering = flat.split(mib << 18), [], []
     spares = SPARE.split(mib << 18)
-    for nth in range(len(slices) + ahead):
-        if nth < len(slices):
-            scattering.append(launch(group, spares[nth], slices[nth]))
+    for nth in range(len(portions) + ahead):
+        if nth < len(portions):
+            scattering.append(launch(group, spares[nth], portions[nth]))
         if (due := nth - ahead) >= 0:
             for work in scattering[due]:
                 work.wait()
-            gathering += launch(group, slices[due], spares[due])
+            gathering += launch(group, portions[due], spares[due])
     for work in gathering:
         work.wait()
 

@@ -75,7 +75,7 @@ def exchange(*, shares_launches: bool) -> None:
     reduction._shares_launches = shares_launches
     for index, bucket in reversed(list(enumerate(CUT.buckets))):
         reduction.send(index, [Offer([TENSORS[it] for it in bucket.members], None)], is_guess=True)
-    reduction.finish_slices()
+    reduction.finish_portions()
     RESULTS.append(CUT.gradients(reduction._passes.flat))
 
 

@@ -23,7 +23,7 @@ from unittest.mock import patch
 BENCHMARK = Path(__file__).resolve().parents[2] / "benchmarks/capped_links"
 CALLS = {
     "gradients.averaging:Gradients": "begin end_backward collect exchange",
-    "gradients.reduction:Reduction": "send finish_slices start_report",
+    "gradients.reduction:Reduction": "send finish_portions start_report",
     "gradients.passes:NativePasses": "average _finish",
     "gradients.lane:Lane": "wait _launch",
     "gradients.rounds:Round": "show_final",

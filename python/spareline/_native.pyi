@@ -18,12 +18,12 @@ class InternalError(SparelineError): ...
 
 def main(args: Sequence[str]) -> int: ...
 def fingerprints(
-    buckets: Sequence[Sources], slice_bytes: int, measures: bool
+    buckets: Sequence[Sources], portion_bytes: int, measures: bool
 ) -> tuple[list[int], float, float]: ...
 def hash_each(addresses: Sequence[int], sizes_bytes: Sequence[int], owner: object) -> list[int]: ...
 def average_blocks(blocks: _Memory, count: int) -> tuple[list[int], int, float]: ...
-def finish_slice(
-    slice: _Memory,
+def finish_portion(
+    portion: _Memory,
     divisor: int,
     block_bytes: int,
     summed: tuple[int, int],
@@ -55,7 +55,7 @@ class Sources:
         owner: object,
     ) -> Sources: ...
     def pack(
-        self, slice: _Memory, start: int, block_bytes: int
+        self, portion: _Memory, start: int, block_bytes: int
     ) -> tuple[int, list[int], float, float]: ...
 
 @final

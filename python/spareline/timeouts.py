@@ -88,9 +88,9 @@ STORE_WAIT = timedelta(minutes=30)
 # Checks, and the end of the process
 
 #: A host whose state has changed waits this long to hear whether another's has too.
-WITNESS_S = 1.0
+CROSSCHECK_S = 1.0
 #: A check of the script waits longer, because without an answer it could only warn.
-WITNESS_OF_SCRIPT_S = 10.0
+CROSSCHECK_OF_SCRIPT_S = 10.0
 #: The files beside the script are listed for this long. After `stall_s` the host would be replaced.
 LIST_CODE_S = 4.0
 #: A host that checks a batch of a stream waits this long for it to come from its owner.

@@ -52,7 +52,7 @@ def huggingface(out: Path, rate: float, steps: int) -> None:
 
     library = script.huggingface
     options = {"trainer": noting_trainer(library, out), "learning_rate": rate, "max_steps": steps}
-    trainer = script.build(library, out / "model", [script.Witness(out)], **options)
+    trainer = script.build(library, out / "model", [script.StepRecorder(out)], **options)
     trainer.train()
     trainer.save_model()
 

@@ -68,7 +68,7 @@ def build(library, out: Path, callbacks=(), *, model=None, trainer=None, **chang
     )
 
 
-class Witness(transformers.TrainerCallback):
+class StepRecorder(transformers.TrainerCallback):
     """Logs as a user's callback would: to a file that only the main process opens."""
 
     def __init__(self, out: Path) -> None:
@@ -98,7 +98,7 @@ def main(out: Path, pretrained: str | None = None) -> None:
             pretrained, distributed_config=sharded
         )
         changes["save_only_model"] = True
-    trainer = build(huggingface, out / "model", [Witness(out)], model=model, **changes)
+    trainer = build(huggingface, out / "model", [StepRecorder(out)], model=model, **changes)
     if pretrained:
         trainer.train()
     else:

@@ -336,7 +336,7 @@ def test_nccl_connects_once_for_all_stages_and_for_the_survivors_of_a_loss(lane_
 
 @ONLY_ON_NCCL
 @pytest.mark.parametrize(("shape", "steps"), [("two pods", 4), ("pods in sites", 6)])
-def test_each_launch_on_nccl_carries_one_stage_of_every_slice_on_its_way(
+def test_each_launch_on_nccl_carries_one_stage_of_every_portion_on_its_way(
     lane_of, shape, steps, monkeypatch
 ):
     launch, carried = messages.launch, []
@@ -351,14 +351,14 @@ def test_each_launch_on_nccl_carries_one_stage_of_every_slice_on_its_way(
         lane.run_step()
     monkeypatch.setattr(messages, "launch", noting)
     lane.run_step()
-    slices = len(lane.hosts[0].gradients.bucketing.slice_lengths)
-    launches = range(slices + steps - 1)
-    expected = [sum(0 <= nth - it < steps for it in range(slices)) for nth in launches]
-    assert carried[: len(expected)] == expected and max(expected) == min(slices, steps) > 3
+    portions = len(lane.hosts[0].gradients.bucketing.portion_lengths)
+    launches = range(portions + steps - 1)
+    expected = [sum(0 <= nth - it < steps for it in range(portions)) for nth in launches]
+    assert carried[: len(expected)] == expected and max(expected) == min(portions, steps) > 3
 
 
 @pytest.mark.parametrize("kind", ["cpu"])
-def test_a_slice_goes_through_all_stages_without_a_later_one(lane_of):
+def test_a_portion_goes_through_all_stages_without_a_later_one(lane_of):
     def with_a_long_pass(host: Host) -> None:
         def wait_for_the_first_bucket(_) -> None:
             deadline = time.monotonic() + PATIENCE_S
@@ -514,7 +514,7 @@ def test_an_average_leaves_at_once_only_where_the_link_has_been_idle(lane_of, mo
     for body in (Host.backward, without_one, with_a_pause, with_a_pause, with_a_pause):
         averaged.clear()
         lane.run_step(body)
-    # The bucket has two slices.
+    # The bucket has two portions.
     assert seen == [1, 2, 2]
 
 
@@ -679,7 +679,7 @@ def fill_with_ones(host: Host) -> None:
         parameter.grad.fill_(1)
 
 
-# The slices here have up to 2,000 ones from each host, and bit 20 is worth an eighth of one.
+# The portions here have up to 2,000 ones from each host, and bit 20 is worth an eighth of one.
 @pytest.mark.parametrize("bit", [31, 30, 23, 20])
 def test_a_flip_that_shows_in_the_total_of_the_backends_sum_is_sent_again(
     lane_of, bit, monkeypatch
@@ -702,7 +702,7 @@ def test_any_bit_in_which_the_backends_sums_differ_is_sent_again(lane_of, worker
     lane.run_step(workers=workers)
 
 
-def test_the_backend_reduces_each_slice_once(lane_of, monkeypatch):
+def test_the_backend_reduces_each_portion_once(lane_of, monkeypatch):
     all_reduce, floats = Collectives.all_reduce, []
 
     def counting(lane: Collectives, tensor: torch.Tensor, *options: bool):
@@ -995,7 +995,7 @@ def test_survivors_of_a_host_that_stands_still_send_the_same_gradients_again(
 
 
 @ONLY_ON_NCCL
-def test_a_round_that_is_called_off_in_mid_pass_gives_back_the_memory_of_its_slices(lane_of):
+def test_a_round_that_is_called_off_in_mid_pass_gives_back_the_memory_of_its_portions(lane_of):
     lane, _ = in_zones(lane_of, "two pods")
     lane.gradient_zones = lane.zones
     for _ in range(2):

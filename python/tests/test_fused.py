@@ -37,7 +37,7 @@ def assert_packs_like_torch(device: torch.device, rank: int, allotment: Allotmen
     shapes = [(3,), (0, 2), (70, 1001), (5, 7), (129,), (300, 64), (11, 301), (2, 2)]
     tensors = [torch.randint(-99, 99, it, device=device).float() for it in shapes]
     cut, found = bucketing.Bucketing(tensors), []
-    assert len(cut.buckets) > 1 and max(map(len, cut.slices)) > 1
+    assert len(cut.buckets) > 1 and max(map(len, cut.portions)) > 1
     given = [None if index == 3 else each for index, each in enumerate(tensors)]
     offers = [Offer([given[it] for it in each.members], None) for each in cut.buckets]
     for kind, module in (packing.FusedPacking, packing), (Passes, fingerprint):

@@ -497,7 +497,7 @@ def test_a_skipped_batch_moves_the_position_and_a_check_does_not(cluster: Cluste
     check(cluster, 2, 1, lambda index, epoch: build(StreamShard(index, 2, epoch, 0)))
 
 
-def test_a_witness_loses_no_batch_while_it_computes_that_of_a_group_on_probation(cluster: Cluster):
+def test_a_referee_loses_no_batch_while_it_computes_that_of_a_group_on_probation(cluster: Cluster):
     streams.write_files(cluster.out)
     options = "--groups 4 --min-groups 2 --spares 0 --set checks.sample_share=0"
     cluster.launch(options, streams.__file__, cluster.out)

@@ -46,7 +46,7 @@ def hugging_face():
         def compute_loss(self, model, inputs, **_):
             return loss_of(inputs["samples"], self.run)
 
-    class Witness(TrainerCallback):
+    class StepRecorder(TrainerCallback):
         @at_commit
         def on_step_end(self, *_, **__):
             updated(trainer.run)
@@ -66,7 +66,7 @@ def hugging_face():
         train_dataset=list(range(PLAN["samples"])),
         data_collator=lambda samples: {"samples": torch.tensor(samples)},
         optimizers=(optimizer, scheduler),
-        callbacks=[Witness()],
+        callbacks=[StepRecorder()],
     )
     trainer.train()
 

@@ -13,7 +13,7 @@ use twox_hash::XxHash3_64;
 use crate::spread::{self, spread};
 
 const PIECE_BYTES: usize = 32 << 10;
-/// Blocks and slices are whole rows, which is what one vector instruction takes.
+/// Blocks and portions are whole rows, which is what one vector instruction takes.
 const ROW_BYTES: usize = 32;
 /// Independent running sums, so that an addition need not wait for the one before.
 const LANES: usize = 16;
@@ -24,7 +24,7 @@ pub type Source<'a> = (usize, &'a [u8]);
 /// What [`pack`] has seen.
 #[derive(Debug, Default, PartialEq)]
 pub struct Packed {
-    /// What this slice adds to its bucket's hash in [`fingerprints`].
+    /// What this portion adds to its bucket's hash in [`fingerprints`].
     pub hash: u64,
     /// One for each block.
     pub checksums: Vec<u64>,
@@ -34,9 +34,9 @@ pub struct Packed {
     pub magnitudes: f64,
 }
 
-/// Fills the slice that begins at `start` in its bucket. What no source covers becomes zero.
-pub fn pack(slice: &mut [u8], start: usize, sources: &[Source], block_bytes: usize) -> Packed {
-    let checksums = vec![0; slice.len().div_ceil(block_bytes)];
+/// Fills the portion that begins at `start` in its bucket. What no source covers becomes zero.
+pub fn pack(portion: &mut [u8], start: usize, sources: &[Source], block_bytes: usize) -> Packed {
+    let checksums = vec![0; portion.len().div_ceil(block_bytes)];
     let (mut packed, mut hash) = (Packed { checksums, ..Packed::default() }, 0u64);
     let mut note = |offset, rows: &[u8], next_source| {
         add_checksums(&mut packed.checksums, block_bytes, offset, rows);
@@ -44,21 +44,21 @@ pub fn pack(slice: &mut [u8], start: usize, sources: &[Source], block_bytes: usi
         packed.magnitudes += magnitudes(rows);
     };
     let (mut filled, mut noted) = (0, 0);
-    for (offset, piece) in pieces(sources, start..start + slice.len()) {
-        slice[filled..offset - start].fill(0);
+    for (offset, piece) in pieces(sources, start..start + portion.len()) {
+        portion[filled..offset - start].fill(0);
         filled = offset - start + piece.len();
-        let copy = &mut slice[offset - start..filled];
+        let copy = &mut portion[offset - start..filled];
         copy.copy_from_slice(piece);
         // The copy's hash is right even if the loop is writing to the source.
         hash = hash.wrapping_add(hash_of(offset, copy));
         if filled - noted >= PIECE_BYTES / 2 {
-            let rows = &slice[noted..filled - filled % ROW_BYTES];
+            let rows = &portion[noted..filled - filled % ROW_BYTES];
             note(noted, rows, after(piece));
             noted += rows.len();
         }
     }
-    slice[filled..].fill(0);
-    note(noted, &slice[noted..], slice[noted..].as_ptr());
+    portion[filled..].fill(0);
+    note(noted, &portion[noted..], portion[noted..].as_ptr());
     Packed { hash, ..packed }
 }
 
@@ -66,12 +66,17 @@ pub fn pack(slice: &mut [u8], start: usize, sources: &[Source], block_bytes: usi
 ///
 /// The state's digest would not do here. It is linear, so an edit such as negating a small
 /// gradient can cancel out in it.
-pub fn fingerprints(sources: &[Source], slice_bytes: usize, measures: bool) -> (Vec<u64>, Summary) {
+pub fn fingerprints(
+    sources: &[Source],
+    portion_bytes: usize,
+    measures: bool,
+) -> (Vec<u64>, Summary) {
     let all = sources.chunks(1).enumerate().flat_map(|(nth, source)| {
         let (offset, floats) = source[0];
-        let starts = (offset - offset % slice_bytes..offset + floats.len()).step_by(slice_bytes);
-        let of_slice = move |start| pieces(source, start..start + slice_bytes);
-        starts.flat_map(of_slice).map(move |piece| (nth, piece))
+        let starts =
+            (offset - offset % portion_bytes..offset + floats.len()).step_by(portion_bytes);
+        let of_portion = move |start| pieces(source, start..start + portion_bytes);
+        starts.flat_map(of_portion).map(move |piece| (nth, piece))
     });
     let size_bytes = sources.iter().map(|(_, floats)| floats.len()).sum();
     let mut results = spread(size_bytes, all, |(nth, (offset, piece))| {
@@ -149,19 +154,19 @@ pub struct Finished {
     pub squares: f64,
 }
 
-/// Divides a reduced slice, and then measures it.
+/// Divides a reduced portion, and then measures it.
 ///
 /// The squares do not depend on the blocks, so a replay by fewer hosts clips by the same norm.
 pub fn finish(
-    slice: &mut [u8],
+    portion: &mut [u8],
     divisor: usize,
     block_bytes: usize,
     summed: &Range<usize>,
     measured: &[Range<usize>],
 ) -> Finished {
-    let checksums = vec![0; slice.len().div_ceil(block_bytes)];
+    let checksums = vec![0; portion.len().div_ceil(block_bytes)];
     let mut finished = Finished { checksums, ..Finished::default() };
-    for (piece, offset) in slice.chunks_mut(PIECE_BYTES).zip((0usize..).step_by(PIECE_BYTES)) {
+    for (piece, offset) in portion.chunks_mut(PIECE_BYTES).zip((0usize..).step_by(PIECE_BYTES)) {
         if divisor != 1 {
             divide(piece, divisor);
         }
@@ -176,11 +181,11 @@ pub fn finish(
     finished
 }
 
-/// What the sources have inside one slice, each piece with its offset in the bucket.
-fn pieces<'a>(sources: &'a [Source], slice: Range<usize>) -> impl Iterator<Item = Source<'a>> {
+/// What the sources have inside one portion, each piece with its offset in the bucket.
+fn pieces<'a>(sources: &'a [Source], portion: Range<usize>) -> impl Iterator<Item = Source<'a>> {
     sources.iter().flat_map(move |&(offset, floats)| {
         let inside = |at: usize| at.saturating_sub(offset).min(floats.len());
-        let (first, last) = (inside(slice.start), inside(slice.end));
+        let (first, last) = (inside(portion.start), inside(portion.end));
         (offset + first..).step_by(PIECE_BYTES).zip(floats[first..last].chunks(PIECE_BYTES))
     })
 }
@@ -310,20 +315,20 @@ mod tests {
         bytes((0..count).map(|it| ((it * 7 + count) % 23) as f32 - 9.0))
     }
 
-    fn checksums(slice: &[u8], block_bytes: usize) -> Vec<u64> {
+    fn checksums(portion: &[u8], block_bytes: usize) -> Vec<u64> {
         let of = |block: &[u8]| {
             block.as_chunks().0.iter().map(|&it| u128::from(u64::from_le_bytes(it))).sum::<u128>()
         };
-        slice.chunks(block_bytes).map(|block| of(block) as u64).collect()
+        portion.chunks(block_bytes).map(|block| of(block) as u64).collect()
     }
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(64))]
 
         #[test]
-        fn the_slices_of_a_bucket_have_its_floats_and_its_hash(
+        fn the_portions_of_a_bucket_have_its_floats_and_its_hash(
             shapes in vec((0..40usize, 0..20_000usize), 0..5),
-            slice_rows in 1..4000usize, block_rows in 1..2000usize,
+            portion_rows in 1..4000usize, block_rows in 1..2000usize,
         ) {
             let tensors: Vec<_> = shapes.iter().map(|&(_, count)| numbers(count)).collect();
             let (mut expected, mut sources) = (Vec::new(), Vec::new());
@@ -333,21 +338,21 @@ mod tests {
                 expected.extend(tensor);
             }
             expected.resize(expected.len().next_multiple_of(256), 0);
-            let (slice_bytes, block_bytes) = (slice_rows * ROW_BYTES, block_rows * ROW_BYTES);
+            let (portion_bytes, block_bytes) = (portion_rows * ROW_BYTES, block_rows * ROW_BYTES);
             let (mut bucket, mut hash) = (vec![255; expected.len()], 0u64);
-            for (nth, slice) in bucket.chunks_mut(slice_bytes).enumerate() {
-                let packed = pack(slice, nth * slice_bytes, &sources, block_bytes);
-                prop_assert_eq!(packed.checksums, checksums(slice, block_bytes));
-                prop_assert_eq!(packed.sum, f64::from(floats(slice).sum::<f32>()));
-                prop_assert_eq!(packed.magnitudes, f64::from(floats(slice).map(f32::abs).sum::<f32>()));
+            for (nth, portion) in bucket.chunks_mut(portion_bytes).enumerate() {
+                let packed = pack(portion, nth * portion_bytes, &sources, block_bytes);
+                prop_assert_eq!(packed.checksums, checksums(portion, block_bytes));
+                prop_assert_eq!(packed.sum, f64::from(floats(portion).sum::<f32>()));
+                prop_assert_eq!(packed.magnitudes, f64::from(floats(portion).map(f32::abs).sum::<f32>()));
                 hash = hash.wrapping_add(packed.hash);
             }
             prop_assert!(bucket == expected);
-            let hashes = fingerprints(&sources, slice_bytes, true).0;
+            let hashes = fingerprints(&sources, portion_bytes, true).0;
             prop_assert_eq!(hashes.iter().fold(0u64, |sum, &it| sum.wrapping_add(it)), hash);
             // A mark is taken in any order, and without a summary.
             sources.reverse();
-            prop_assert!(fingerprints(&sources, slice_bytes, false).0.iter().rev().eq(&hashes));
+            prop_assert!(fingerprints(&sources, portion_bytes, false).0.iter().rev().eq(&hashes));
         }
 
         #[test]
@@ -366,13 +371,13 @@ mod tests {
         }
 
         #[test]
-        fn a_finished_slice_is_divided_before_it_is_measured(
+        fn a_finished_portion_is_divided_before_it_is_measured(
             block_rows in 1..3000usize, mut edges in vec(0..=3000usize, 4),
         ) {
             edges.sort_unstable();
             let [first, second] = [0, 2].map(|it| edges[it] * ROW_BYTES..edges[it + 1] * ROW_BYTES);
-            let mut slice = numbers(3000 * ROW_BYTES / 4);
-            let halves = bytes(floats(&slice).map(|it| it / 2.0));
+            let mut portion = numbers(3000 * ROW_BYTES / 4);
+            let halves = bytes(floats(&portion).map(|it| it / 2.0));
             let part = |range: &Range<usize>| floats(&halves[range.clone()]).map(f64::from);
             let expected = Finished {
                 checksums: checksums(&halves, block_rows * ROW_BYTES),
@@ -380,8 +385,8 @@ mod tests {
                 squares: part(&first).chain(part(&second)).map(|it| it * it).sum(),
             };
             let measured = [first, second.clone()];
-            prop_assert_eq!(finish(&mut slice, 2, block_rows * ROW_BYTES, &second, &measured), expected);
-            prop_assert!(slice == halves);
+            prop_assert_eq!(finish(&mut portion, 2, block_rows * ROW_BYTES, &second, &measured), expected);
+            prop_assert!(portion == halves);
         }
     }
 

@@ -137,7 +137,7 @@ class LoopChecks:
 
     def _halt(self, refused: BadInputError) -> None:
         if self._step is not None:
-            restart_if_flipped(self._state, self._probes.witness)
+            restart_if_flipped(self._state, self._probes.crosscheck)
             launcher.halt_run(refused)
 
     def as_in_first_pass(self) -> AbstractContextManager[None]:

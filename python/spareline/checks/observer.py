@@ -60,7 +60,7 @@ class Observer:
         gather = (lambda ours: [ours]) if group is None else group.gather
         self._probes = probes = Probes(known.state, gather)
         self._body = body = LoopChecks(model, known.state, saved, probes, gradients, on_step)
-        self._stray_writes = StrayWrites(known.state, probes.witness)
+        self._stray_writes = StrayWrites(known.state, probes.crosscheck)
         self.warmup = WarmupChecks(model, known, body, probes, restore)
         #: It is made once, in this host's first exchange.
         self._comparison: WarmupComparison | None = None
@@ -90,7 +90,7 @@ class Observer:
         """Ends the warm-up. `store` is this host's own."""
         probes, are_on = self._probes, Check.HIDDEN_STATE.is_on and Check.SAME_ON_ALL_HOSTS.is_on
         if has_usual_warmup_batch and len(probes.first) and are_on:
-            self._comparison = WarmupComparison(probes.witness, store, probes.first)
+            self._comparison = WarmupComparison(probes.crosscheck, store, probes.first)
 
     def before_step(self, task: Task.Compute, last_step: int | None) -> None:
         self._may_repeat, self._task = task is not self._task, task
@@ -158,8 +158,8 @@ class Observer:
             self._stray_writes.check(self._known.digest, done.digest, step)
 
     def before_exchange(self, roster: Roster, *, is_first_step: bool) -> None:
-        self._probes.witness.roster = roster
-        if self._comparison is not None and len(self._probes.witness.peers) > 1:
+        self._probes.crosscheck.roster = roster
+        if self._comparison is not None and len(self._probes.crosscheck.peers) > 1:
             comparison, self._comparison = self._comparison, None
             comparison.run(is_first_step=is_first_step)
 
@@ -182,7 +182,7 @@ class Observer:
 
     def after_failed_update(self, error: Exception) -> None:
         if isinstance(error, BadInputError):
-            restart_if_flipped(self._known.state, self._probes.witness)
+            restart_if_flipped(self._known.state, self._probes.crosscheck)
 
     def close(self) -> None:
         """Removes the hooks of the pass in progress."""

@@ -17,9 +17,9 @@ import torch
 from torch import Tensor
 
 from spareline import heuristics
+from spareline.checks.crosscheck import Crosscheck
 from spareline.checks.gradient_edits import EditWatch
 from spareline.checks.requests import Batch, Passes, PassRequest
-from spareline.checks.witness import Witness
 from spareline.data.batch import BatchId
 from spareline.encoding.tensors import spread
 from spareline.heuristics import Check
@@ -43,7 +43,7 @@ _KEEP_IT_IN_THE_RUN = (
 class Probes:
     def __init__(self, state: State, gather: Callable[[Any], list[Any]]) -> None:
         self._state, self.gather = state, gather
-        self.witness = Witness()
+        self.crosscheck = Crosscheck()
         self._trained = {k: p for k, p in state.parameters.items() if k not in state.frozen}
         # The gradients of master weights lie in the script's own memory, which it must write to.
         self.edits = EditWatch({} if state.masters.gradients else self._trained)

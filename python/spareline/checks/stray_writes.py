@@ -3,7 +3,7 @@
 Autograd counts neither, and both show only in the digest. But two machines do not damage their
 memory in the very same way, and one that has been repaired is seldom damaged again at once.
 
-A group that trains alone has no witness. If its change is more than one bit, the script is refused:
+A lone group has nobody to ask. If its change is more than one bit, the script is refused:
 to resume then costs little, whereas to undo a write of the script's would train something else.
 """
 
@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from spareline import timeouts
-from spareline.checks.witness import Witness
+from spareline.checks.crosscheck import Crosscheck
 from spareline.errors import RestartRequired
 from spareline.heuristics import Check
 from spareline.host.connection import host_file
@@ -29,8 +29,8 @@ _UNTRACKED = r"\.(data\b|numpy\(\))"
 
 
 class StrayWrites:
-    def __init__(self, state: State, witness: Witness) -> None:
-        self._state, self._witness = state, witness
+    def __init__(self, state: State, crosscheck: Crosscheck) -> None:
+        self._state, self._crosscheck = state, crosscheck
         self._were_written: deque[bool] = deque(maxlen=_WITHIN_DIGESTS)
 
     def check(self, expected: int, found: int, step: int) -> None:
@@ -41,9 +41,9 @@ class StrayWrites:
         if is_sound or not Check.STRAY_WRITES.is_on:
             return
         halts_run = True
-        if self._witness.confirms(f"changed/{expected}/{found}", timeouts.WITNESS_S):
+        if self._crosscheck.confirms(f"changed/{expected}/{found}", timeouts.CROSSCHECK_S):
             sign = "in the same way as on another host"
-        elif is_written and len(self._witness.peers) == 1:
+        elif is_written and len(self._crosscheck.peers) == 1:
             sign = "by more than a flipped bit, while no other group was there to compare with"
         elif sum(self._were_written) >= _CHANGES_MAX:
             # A failing machine can do that too, and the other groups have the sound state.
@@ -60,7 +60,7 @@ class StrayWrites:
         )
 
 
-def restart_if_flipped(state: State, witness: Witness) -> None:
+def restart_if_flipped(state: State, crosscheck: Crosscheck) -> None:
     """Precedes a refusal. No peer can repair a constant tensor, but a new process builds it anew.
 
     The flip is the script's if its source may write to the tensor, or if it has happened before,
@@ -72,12 +72,12 @@ def restart_if_flipped(state: State, witness: Witness) -> None:
     key, finding = name.rpartition(".")[2], f"changed/{name}/{found}"
     untracked = re.compile(rf"\b{re.escape(key)}\b[^\s,=]*{_UNTRACKED}")
     may_write = any(map(untracked.search, script.sources().values()))
-    if len(witness.peers) < 2:
-        # Without a witness, a write under another name counts too, unless that is a parameter's.
+    if len(crosscheck.peers) < 2:
+        # With nobody to ask, a write under another name counts too, unless that is a parameter's.
         names = "|".join({re.escape(each.rpartition(".")[2]) for each in state.parameters})
         may_write |= name in state.constants.shared
         may_write |= not all(re.search(rf"\.({names}){_UNTRACKED}", it) for it in _find_writes())
-    if may_write or witness.confirms(finding, timeouts.WITNESS_S):
+    if may_write or crosscheck.confirms(finding, timeouts.CROSSCHECK_S):
         return
     with suppress(OSError), open(host_file("flipped-bits"), "a+") as earlier:
         earlier.seek(0)

@@ -9,9 +9,9 @@ import torch.distributed as dist
 from torch import Tensor
 
 from spareline import timeouts
+from spareline.checks.crosscheck import Crosscheck
 from spareline.checks.local_rank import reads_local_rank
 from spareline.checks.probes import SAMPLED_ELEMENTS, TOLERANCE
-from spareline.checks.witness import Witness
 from spareline.heuristics import Check
 from spareline.process.background import in_background
 
@@ -28,9 +28,9 @@ _HINT = (
 
 
 class WarmupComparison:
-    def __init__(self, witness: Witness, store: dist.Store, sample: Tensor) -> None:
+    def __init__(self, crosscheck: Crosscheck, store: dist.Store, sample: Tensor) -> None:
         """`store` is this host's own, and `sample` has some elements of each gradient."""
-        self._witness = witness
+        self._crosscheck = crosscheck
         # A sum with random signs keeps the distance between two samples, and is small to send.
         rows = sample.numpy().reshape(-1, SAMPLED_ELEMENTS)
         self._ours = (rows * np.random.default_rng(0).choice([-1, 1], rows.shape)).sum(0)
@@ -45,7 +45,7 @@ class WarmupComparison:
 
     def _compare(self, *, may_refuse: bool) -> None:
         has_compared = False
-        for theirs in self._witness.read(_KEY, timeouts.WITNESS_OF_SCRIPT_S):
+        for theirs in self._crosscheck.read(_KEY, timeouts.CROSSCHECK_OF_SCRIPT_S):
             if self._is_close(np.frombuffer(bytes.fromhex(theirs.decode()))):
                 return
             has_compared = True
@@ -53,7 +53,9 @@ class WarmupComparison:
             return
         # One host that differs from all others may be a faulty machine.
         may_refuse = may_refuse and reads_local_rank()
-        if may_refuse and self._witness.confirms(f"{_KEY} differs", timeouts.WITNESS_OF_SCRIPT_S):
+        if may_refuse and self._crosscheck.confirms(
+            f"{_KEY} differs", timeouts.CROSSCHECK_OF_SCRIPT_S
+        ):
             Check.SAME_ON_ALL_HOSTS.refuse(_CAUSE, _HINT, halts_run=True)
         Check.SAME_ON_ALL_HOSTS.warn(_CAUSE, _HINT)
 

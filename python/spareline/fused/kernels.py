@@ -19,7 +19,7 @@ def scan(tiles, sources, hashes, moments, checksums, target):
     """Adds a tile's hash to its place. `sources` has each tensor's address, or 0 for zeros.
 
     Without a `target` it stores the tile's sum of squares and its signed sum. Otherwise it copies
-    the tile there, and adds to its block's checksum and to its slice's two totals.
+    the tile there, and adds to its block's checksum and to its portion's two totals.
     """
     row = tiles + 8 * tl.program_id(0).to(tl.int64)
     address, first = tl.load(sources + tl.load(row)), tl.load(row + 1)

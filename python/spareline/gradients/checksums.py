@@ -2,7 +2,7 @@
 
 The blocks of each stage of the ordered exchange are compared exactly, as integers, between the two
 ends of each path. The result of the backend's all-reduce counts as a block that every host has sent
-to every other, so it must be the same on all of them. An addition rounds, so a slice's average is
+to every other, so it must be the same on all of them. An addition rounds, so a portion's average is
 compared with its parts only up to the most that rounding could explain. `passes` takes these
 figures.
 """
@@ -33,11 +33,11 @@ class Checksums:
         self, bucketing: Bucketing, hosts: int, device: torch.device, wire_dtype: torch.dtype
     ) -> None:
         self._bucketing, self._hosts, self._wire = bucketing, hosts, torch.finfo(wire_dtype)
-        lengths = [hosts, hosts, 3 * len(bucketing.slice_lengths)]
+        lengths = [hosts, hosts, 3 * len(bucketing.portion_lengths)]
         self._words = torch.zeros(sum(lengths), dtype=torch.int64, device=device)
         #: The checksums of what went to each peer since the last report, and of what came from it.
         self.sent, self.received, totals = self._words.split(lengths)
-        #: For each slice: the sum of this host's elements, that of their magnitudes, and the sum
+        #: For each portion: the sum of this host's elements, that of their magnitudes, and the sum
         #: of this host's block of the average.
         self.totals = totals.view(torch.float64).view(-1, 3)
 
@@ -56,7 +56,7 @@ class Checksums:
         # why this is four times what they can lose. A GPU also adds each row in float32.
         share = 2 * gradients * _EPS + 4 * self._wire.eps
         share += 0 if self._words.is_cpu else ROW_FLOATS * _EPS
-        underflow = 4 * self._wire.tiny * gradients * self._bucketing.slice_lengths
+        underflow = 4 * self._wire.tiny * gradients * self._bucketing.portion_lengths
         with np.errstate(all="ignore"):
             expected, size, average = totals.sum(0).reshape(-1, 3).T
             is_near = abs(average * gradients - expected) <= share * size + underflow

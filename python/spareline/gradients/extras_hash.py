@@ -13,14 +13,14 @@ from torch import Tensor
 from spareline import _native
 from spareline.state import device_digest
 
-_SLICE_BYTES = 1 << 20
+_PORTION_BYTES = 1 << 20
 
 
 def hash_words(tensors: Sequence[Tensor], device: torch.device) -> Tensor:
     """52 bits for each contiguous float32 tensor, as a float64. It does not wait for a GPU."""
     if device.type == "cpu":
         sources = [_native.Sources([0], [it.data_ptr()], [it.nbytes], it) for it in tensors]
-        values = _native.fingerprints(sources, _SLICE_BYTES, False)[0]
+        values = _native.fingerprints(sources, _PORTION_BYTES, False)[0]
         hashes = torch.tensor(values, dtype=torch.int64, device=device)
     else:
         hashes = device_digest.hash_each(tensors, [0] * len(tensors), device)[0]

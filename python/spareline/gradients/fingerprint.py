@@ -72,7 +72,7 @@ def sources_of(bucketing: Bucketing, index: int, offer: Offer) -> _native.Source
 
 
 def _on_cpu(bucketing: Bucketing, calls: Iterable[list[_native.Sources]]) -> tuple[Tensor, Tensor]:
-    results = [_native.fingerprints(call, 4 * bucketing.slice_floats, True) for call in calls]
+    results = [_native.fingerprints(call, 4 * bucketing.portion_floats, True) for call in calls]
     hashes = [each for hashes, *_ in results for each in hashes]
     moments = [sum(it[1] for it in results), sum(it[2] for it in results)]
     return (

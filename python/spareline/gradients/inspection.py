@@ -58,7 +58,7 @@ class Inspection:
             return device_digest.hash_each(rows, places, self._device)[0]
         sizes = list(map(attrgetter("nbytes"), rows))
         sources = _native.Sources(places, list(map(Tensor.data_ptr, rows)), sizes, rows)
-        hashes = _native.fingerprints([sources], 4 * self._bucketing.slice_floats, False)[0]
+        hashes = _native.fingerprints([sources], 4 * self._bucketing.portion_floats, False)[0]
         return torch.tensor(hashes, dtype=torch.int64, device="cpu")
 
     def hash_all(self) -> Tensor | None:

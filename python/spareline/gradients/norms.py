@@ -21,21 +21,21 @@ class Norms:
 
     def __init__(self, bucketing: Bucketing) -> None:
         self._bucketing = bucketing
-        #: The buckets that have no norms yet, each with the number of its slices that still travel.
+        #: The buckets that have no norms yet, each with how many of its portions still travel.
         self._travelling: dict[int, int] = {}
         #: A tensor for each parameter would outlast the step, and bring on garbage collections.
         self._by_bucket: dict[int, Tensor] = {}
 
     def begin_bucket(self, index: int) -> None:
         """Also if it is sent again."""
-        self._travelling[index] = len(self._bucketing.slices[index])
+        self._travelling[index] = len(self._bucketing.portions[index])
 
-    def end_slice(self, index: int) -> None:
+    def end_portion(self, index: int) -> None:
         self._travelling[index] -= 1
 
     def take(self, views: Views) -> None:
         """Measures the buckets that have arrived."""
-        for index in [index for index, slices in self._travelling.items() if not slices]:
+        for index in [index for index, portions in self._travelling.items() if not portions]:
             del self._travelling[index]
             members = self._bucketing.buckets[index].members
             norms = torch_compat.foreach_norm([views.plain[each] for each in members], 2)

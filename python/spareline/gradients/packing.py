@@ -14,14 +14,14 @@ from spareline.encoding.tensors import to_device
 from spareline.fused import can_use
 from spareline.fused.tiles import Integers, cut
 from spareline.gradients import fingerprint
-from spareline.gradients.bucketing import Bucketing, Slice
+from spareline.gradients.bucketing import Bucketing, Portion
 from spareline.gradients.gradient import Offer
 from spareline.gradients.passes import Passes, Settings
 from spareline.gradients.sum_buffer import SumBuffer
 
 
 class _Table(NamedTuple):
-    #: The lengths of the blocks of each slice, for which the tiles were cut.
+    #: The lengths of the blocks of each portion, for which the tiles were cut.
     blocks: object
     tiles: Tensor
 
@@ -35,35 +35,35 @@ def is_used(device: torch.device) -> bool:
 
 
 class FusedPacking(Passes):
-    """For float32 on a GPU, in whole slices, if no host has several gradients.
+    """For float32 on a GPU, in whole portions, if no host has several gradients.
 
     The checks are those of the gradient as it was read, so a bit that flips in its copy shows too.
     """
 
     def __init__(self, settings: Settings, flat: Tensor, rank: int, allotment: Allotment) -> None:
         super().__init__(settings, flat, rank, allotment)
-        #: The checksums of the blocks of each slice that has yet to leave, by its address.
+        #: The checksums of the blocks of each portion that has yet to leave, by its address.
         self._packed: dict[int, Tensor] = {}
 
     def pack(
         self, index: int, offers: Sequence[Offer]
-    ) -> Iterator[tuple[Slice, list[Tensor], Tensor]]:
-        slices = self._bucketing.slices[index]
+    ) -> Iterator[tuple[Portion, list[Tensor], Tensor]]:
+        portions = self._bucketing.portions[index]
         if not (
-            offers and slices and _can_scan(self._bucketing, index, offers[0], self.flat.device)
+            offers and portions and _can_scan(self._bucketing, index, offers[0], self.flat.device)
         ):
             self._packed.clear()
             yield from super().pack(index, offers)
             return
-        blocks = [self.stages(it.stop - it.start)[0].turns[0][0] for it in slices]
+        blocks = [self.stages(it.stop - it.start)[0].turns[0][0] for it in portions]
         tiles = _table(self._bucketing, index, blocks, self.flat.device)
-        checksums = self.hashes.new_zeros(len(slices), self._hosts)
+        checksums = self.hashes.new_zeros(len(portions), self._hosts)
         totals = self.checksums.totals
         totals = torch.empty_like(totals) if self.is_alone else totals
-        totals[slices[0].number : slices[-1].number + 1].zero_()
+        totals[portions[0].number : portions[-1].number + 1].zero_()
         self.hashes[index].zero_()
         _scan(tiles, offers, self.hashes, totals, checksums, self._floats.view(torch.int32))
-        for each, of_blocks in zip(slices, checksums, strict=True):
+        for each, of_blocks in zip(portions, checksums, strict=True):
             into = self._floats[each.start : each.stop]
             self._packed[into.data_ptr()] = of_blocks
             yield each, [into], into
@@ -165,6 +165,6 @@ def _rows(bucketing: Bucketing, index: int, blocks: list[list[int]]) -> Integers
     tensors, firsts, counts = cut(starts.tolist(), lengths, stops.tolist())
     places, keys = starts[tensors] + firsts, (tensors << 40 | 1) + 2 * firsts
     of_blocks = stops.searchsorted(places, side="right")
-    of_slices = bucketing.slices[index][0].number + of_blocks // len(blocks[0]) if blocks else 0
-    columns = tensors, firsts, counts, keys, places, index, of_blocks, of_slices
+    of_portions = bucketing.portions[index][0].number + of_blocks // len(blocks[0]) if blocks else 0
+    columns = tensors, firsts, counts, keys, places, index, of_blocks, of_portions
     return np.stack(np.broadcast_arrays(*columns), axis=1).astype(np.int64)

@@ -1,4 +1,4 @@
-"""The passes over a slice between its collectives: packing, adding, and the checks of both.
+"""The passes over a portion between its collectives: packing, adding, and the checks of both.
 
 `Passes` has them in PyTorch's operators, for any device, any type on the wire and any replay. It
 avoids sums in a wider type, because CUDA would first write a copy of twice the size.
@@ -20,7 +20,7 @@ from torch import Tensor
 from spareline import _native
 from spareline._native import Allotment, Stage
 from spareline.encoding.tensors import to_device
-from spareline.gradients.bucketing import ROW_FLOATS, Bucketing, Slice
+from spareline.gradients.bucketing import ROW_FLOATS, Bucketing, Portion
 from spareline.gradients.checksums import Checksums, of_words
 from spareline.gradients.fingerprint import fingerprint, sources_of
 from spareline.gradients.gradient import Offer
@@ -44,7 +44,7 @@ class Settings:
 
     @cached_property
     def measured_bytes(self) -> list[list[tuple[int, int]]]:
-        """Their ranges in each slice. Each costs launches, so neighbours are joined."""
+        """Their ranges in each portion. Each costs launches, so neighbours are joined."""
         spans: list[tuple[int, int]] = []
         for first, last in sorted(self.bucketing.spans[index] for index in self.measured):
             spans.append((spans.pop()[0] if spans and spans[-1][1] == first else first, last))
@@ -54,8 +54,8 @@ class Settings:
                 for first, last in spans
                 if max(first, start) < min(last, stop)
             ]
-            for slices in self.bucketing.slices
-            for _, start, stop in slices
+            for portions in self.bucketing.portions
+            for _, start, stop in portions
         ]
 
 
@@ -67,14 +67,14 @@ class Passes:
         self._rank, self._hosts, self._gradients = rank, allotment.hosts, len(allotment.workers)
         #: This host's part in the exchange of so many floats.
         self.stages = cache(partial(allotment.stages, rank))
-        self.stage_count = len(self.stages(self._bucketing.slice_floats))
+        self.stage_count = len(self.stages(self._bucketing.portion_floats))
         self._floats = self._bucketing.gradients(flat)
         self.checksums = Checksums(self._bucketing, self._hosts, flat.device, settings.wire_dtype)
         #: For a lone gradient, the fingerprint of each bucket's packed copy. That is right even if
         #: the loop raced the copy.
         self.hashes = flat.new_zeros(len(self._bucketing.buckets), dtype=torch.int64)
-        #: For each slice, the squared norm of its measured parameters' average.
-        self.squares = flat.new_zeros(len(self._bucketing.slice_lengths), dtype=torch.float64)
+        #: For each portion, the squared norm of its measured parameters' average.
+        self.squares = flat.new_zeros(len(self._bucketing.portion_lengths), dtype=torch.float64)
 
     @property
     def is_alone(self) -> bool:
@@ -83,8 +83,8 @@ class Passes:
 
     def pack(
         self, index: int, offers: Sequence[Offer]
-    ) -> Iterator[tuple[Slice, list[Tensor], Tensor]]:
-        """Gives each slice of the bucket, each gradient's copy of it, and its place in the buffer.
+    ) -> Iterator[tuple[Portion, list[Tensor], Tensor]]:
+        """Gives each portion of the bucket, each gradient's copy, and its place in the buffer.
 
         That place is also the first copy. The loop's gradients stay as they are, so that a round
         can be redone without a new pass.
@@ -100,7 +100,7 @@ class Passes:
             copy = _copy([in_buffer[member] for member in bucket.members], offers[0])
             if not further:
                 self.hashes[index] = fingerprint(bucketing, index, copy, target.device)
-        for each in bucketing.slices[index]:
+        for each in bucketing.portions[index]:
             place = slice(each.start - bucket.start, each.stop - bucket.start)
             into = target[place]
             parts = [into] * bool(offers) + [source[place] for source in further]
@@ -123,7 +123,7 @@ class Passes:
             _add_checksums(self.checksums.received, blocks, lengths)
         return add_in_order(scratch[:end].view(-1, stage.width), stage.order, scratch.device)
 
-    def average(self, of: Slice, scratch: Tensor, stage: Stage) -> None:
+    def average(self, of: Portion, scratch: Tensor, stage: Stage) -> None:
         """Adds the last stage's blocks. Their mean then fills `scratch`, for the all-gather."""
         mean, shared = self.add(scratch, stage) / self._divisor, stage.shared
         copies = scratch.view(self._settings.wire_dtype)[: sum(shared)].view(-1, stage.width)
@@ -142,18 +142,18 @@ class Passes:
         """Blocks of the average have come."""
         _add_checksums(self.checksums.received, blocks, lengths)
 
-    def average_alone(self, of: Slice, parts: Sequence[Tensor], into: Tensor) -> None:
+    def average_alone(self, of: Portion, parts: Sequence[Tensor], into: Tensor) -> None:
         """As a lane would, for a host that has all gradients."""
         wire = self._settings.wire_dtype
         (stage,), rounded = self.stages(len(into)), [each.to(wire) for each in parts]
         torch.div(add_in_order(rounded, stage.order, into.device), self._divisor, out=into)
         self.checksums.totals[of.number, 2] = _total(into.copy_(into.to(wire)))
 
-    def finish(self, of: Slice, average: Tensor) -> None:
-        """Follows the slice's last `note_received`, or its packing if there is no other host."""
+    def finish(self, of: Portion, average: Tensor) -> None:
+        """Follows the portion's last `note_received`, or its packing if there is no other host."""
         spans = self._settings.measured_bytes[of.number]
         if spans and average.is_cpu:
-            figures = _native.finish_slice(_memory(average), 1, average.nbytes, (0, 0), spans)
+            figures = _native.finish_portion(_memory(average), 1, average.nbytes, (0, 0), spans)
             self.squares[of.number] = figures[2]
         elif spans:
             # Only float64 clips by the very factor that one process would, so this converts.
@@ -162,7 +162,7 @@ class Passes:
             norms = torch_compat.foreach_norm(pieces, 2, dtype=torch.float64)
             self.squares[of.number] = torch.stack(norms).square().sum()
 
-    def finish_all_reduce(self, of: Slice, result: Tensor, *, is_divided: bool) -> None:
+    def finish_all_reduce(self, of: Portion, result: Tensor, *, is_divided: bool) -> None:
         """In place of `note_sent` and all that follows it."""
         if not is_divided:
             result.div_(self._divisor)
@@ -184,7 +184,7 @@ class Passes:
 
 
 class NativePacking(Passes):
-    """For float32 on a CPU, in whole slices, if no host has several gradients.
+    """For float32 on a CPU, in whole portions, if no host has several gradients.
 
     Each call of PyTorch's would also hand Python's lock to the loop's thread, and take it back.
     """
@@ -197,18 +197,18 @@ class NativePacking(Passes):
             each.numpy().view(np.uint64)
             for each in (self.checksums.sent, self.checksums.received, self.hashes)
         )
-        #: The checksums of the blocks of the slice that was packed last.
+        #: The checksums of the blocks of the portion that was packed last.
         self._packed: list[int] = []
 
     def pack(
         self, index: int, offers: Sequence[Offer]
-    ) -> Iterator[tuple[Slice, list[Tensor], Tensor]]:
+    ) -> Iterator[tuple[Portion, list[Tensor], Tensor]]:
         if not offers:
             yield from super().pack(index, offers)
             return
         (offer,), bucketing, hashed = offers, self._bucketing, 0
         sources = sources_of(bucketing, index, offer)
-        for each in bucketing.slices[index]:
+        for each in bucketing.portions[index]:
             offset = 4 * (each.start - bucketing.buckets[index].start)
             packed = sources.pack(self._bytes_of(each), offset, self._block_bytes(each))
             hashed, self._packed = hashed + packed[0], packed[1]
@@ -226,10 +226,10 @@ class NativePacking(Passes):
             packed, self._packed = np.array(self._packed, np.uint64), []
             self._sent[self._rank : self._rank + 1] += packed + before - self._sent.sum()
 
-    def _bytes_of(self, of: Slice) -> np.ndarray:
+    def _bytes_of(self, of: Portion) -> np.ndarray:
         return self._bytes[4 * of.start : 4 * of.stop]
 
-    def _block_bytes(self, of: Slice) -> int:
+    def _block_bytes(self, of: Portion) -> int:
         return 4 * (of.stop - of.start)
 
 
@@ -239,7 +239,7 @@ class NativePasses(NativePacking):
     def note_sent(self, blocks: Tensor, lengths: Sequence[int]) -> None:
         self._sent[: len(self._packed)] += np.array(self._packed, np.uint64)
 
-    def average(self, of: Slice, scratch: Tensor, stage: Stage) -> None:
+    def average(self, of: Portion, scratch: Tensor, stage: Stage) -> None:
         blocks = _memory(scratch)[: 4 * self._hosts * stage.width].reshape(self._hosts, -1)
         count, senders = self._gradients, np.flatnonzero(stage.turns[0][1])
         received, sent, self._totals[of.number, 2] = _native.average_blocks(
@@ -252,14 +252,14 @@ class NativePasses(NativePacking):
     def note_received(self, blocks: Tensor, lengths: Sequence[int]) -> None:
         """`finish` takes these checksums in its pass."""
 
-    def finish(self, of: Slice, average: Tensor) -> None:
+    def finish(self, of: Portion, average: Tensor) -> None:
         if self.is_alone:
             super().finish(of, average)
             return
         received, _ = self._finish(of, 1, (0, 0))
         self._received[: len(received)] += np.array(received, np.uint64)
 
-    def finish_all_reduce(self, of: Slice, result: Tensor, *, is_divided: bool) -> None:
+    def finish_all_reduce(self, of: Portion, result: Tensor, *, is_divided: bool) -> None:
         start, stop = self.stages(of.stop - of.start)[0].added
         divisor = 1 if is_divided else self._gradients
         checksums, self._totals[of.number, 2] = self._finish(of, divisor, (4 * start, 4 * stop))
@@ -267,14 +267,16 @@ class NativePasses(NativePacking):
         self._sent += checksum
         self._received += checksum
 
-    def _finish(self, of: Slice, divisor: int, summed: tuple[int, int]) -> tuple[list[int], float]:
+    def _finish(
+        self, of: Portion, divisor: int, summed: tuple[int, int]
+    ) -> tuple[list[int], float]:
         spans = self._settings.measured_bytes[of.number]
-        checksums, total, self._squares[of.number] = _native.finish_slice(
+        checksums, total, self._squares[of.number] = _native.finish_portion(
             self._bytes_of(of), divisor, self._block_bytes(of), summed, spans
         )
         return checksums, total
 
-    def _block_bytes(self, of: Slice) -> int:
+    def _block_bytes(self, of: Portion) -> int:
         return 4 * self.stages(of.stop - of.start)[0].gathered[0]
 
 

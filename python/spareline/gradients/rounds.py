@@ -118,9 +118,11 @@ class Round:
         #: The rank whose link has delayed this round, and by how many seconds.
         self.slow_peer: tuple[int, float] | None = None
         # A cycle would leave the communicator to the garbage collector, perhaps in a forked loader.
-        on_slice = partial(Round._on_slice, weakref.proxy(self))
+        on_portion = partial(Round._on_portion, weakref.proxy(self))
         on_arrival = partial(Round._on_arrival, weakref.ref(self))
-        self.reduction = kind(settings, lane, roster.allotment, on_slice, roster.stripe, on_arrival)
+        self.reduction = kind(
+            settings, lane, roster.allotment, on_portion, roster.stripe, on_arrival
+        )
         lane.reach(self.reduction.partners)
         self._buffer, self._worker, self._host = settings.buffer, worker, host
         self._show = partial(host.offer_sum, roster.round)
@@ -175,7 +177,7 @@ class Round:
             self.guesses.add(offers[0].serial)
         self._launch(partial(self.reduction.send, index, offers, is_guess=is_guess))
         if is_last:
-            self._launch(self.reduction.finish_slices)
+            self._launch(self.reduction.finish_portions)
 
     def report(self, gradients: Sequence[Gradient], wish: Schedule) -> Report:
         """Waits for the sum. It is complete unless the report names stale buckets."""
@@ -264,7 +266,7 @@ class Round:
         if (round := reference()) is not None and round._failure is None and not round.is_finished:
             round._worker.put(partial(round._run, round.reduction.advance))
 
-    def _on_slice(self) -> None:
+    def _on_portion(self) -> None:
         self._buffer.show_when_copied(self._show)
         if self.lane.is_on_stream:
             return

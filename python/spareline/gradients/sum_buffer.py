@@ -32,10 +32,10 @@ from spareline.gradients.views import Views
 #: Takes the offset and the bytes of a range of the sum.
 Show = Callable[[int, np.ndarray], object]
 
-# Cutting a slice into one block for each group rounds its length up by less than this.
+# Cutting a portion into one block for each group rounds its length up by less than this.
 _GROUPS_MAX = 4096
-# On a GPU: a slice's copy in float64 for the norm, and what arrives in the later stages of others.
-_TEMPORARY_SLICES = 4
+# On a GPU: a portion's float64 copy for the norm, and what arrives in the later stages of others.
+_TEMPORARY_PORTIONS = 4
 # The host keeps several small sums for its peers. These are twice its limits on them.
 _SMALL_SUMS_BYTES, _SMALL_SUMS_MAX = 4 << 20, 128
 
@@ -62,10 +62,10 @@ class SumBuffer:
         self._unshown: deque[tuple[int, np.ndarray, Event]] = deque()
         self._unshown_lock = threading.Lock()
         self._copy_waiter = Worker("copies")
-        self.scratch_floats = bucketing.slice_floats + _GROUPS_MAX
+        self.scratch_floats = bucketing.portion_floats + _GROUPS_MAX
         # The warm-up sends nothing during its pass, but must run with the memory for that taken.
         self._scratch = [self._new_scratch()]
-        self._for_temporaries = self._new_scratch(_TEMPORARY_SLICES * (device.type == "cuda"))
+        self._for_temporaries = self._new_scratch(_TEMPORARY_PORTIONS * (device.type == "cuda"))
         self.resize(bucketing)
 
     def resize(self, bucketing: Bucketing) -> None:
@@ -88,9 +88,9 @@ class SumBuffer:
 
     @contextmanager
     def scratch(self) -> Iterator[Tensor]:
-        """Lends a float32 tensor with room for what arrives of one slice.
+        """Lends a float32 tensor with room for what arrives of one portion.
 
-        It is reused. With fresh memory for each slice, small allocations split up what was
+        It is reused. With fresh memory for each portion, small allocations split up what was
         freed, and glibc's heap grows by a whole gradient.
         """
         free = self._scratch
@@ -249,8 +249,8 @@ class SumBuffer:
     def _staging(self, block: Tensor) -> Tensor:
         return block if self._on_gpu is None else self._on_gpu
 
-    def _new_scratch(self, slices: int = 1) -> Tensor:
-        floats = slices * self.scratch_floats
+    def _new_scratch(self, portions: int = 1) -> Tensor:
+        floats = portions * self.scratch_floats
         with self.stream.as_current():
             return torch.empty(floats, dtype=torch.float32, device=self.device)
 

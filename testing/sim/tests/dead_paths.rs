@@ -54,7 +54,7 @@ fn steps_that_have_stalled_do_not_lengthen_the_next_stall() {
     }
 }
 
-/// Each step has a dead path that heals, which looks like a slice on a slow link.
+/// Each step has a dead path that heals, which looks like a portion on a slow link.
 #[test]
 fn an_exchange_that_stands_still_in_every_step_gets_longer() {
     let mut world = at_step(on_gpus(3), 0, 1);

@@ -37,12 +37,12 @@ impl Sources {
     fn pack(
         &self,
         py: Python<'_>,
-        mut slice: Memory,
+        mut portion: Memory,
         start: usize,
         block_bytes: usize,
     ) -> PyResult<(u64, Vec<u64>, f64, f64)> {
-        let slice = slice.writable()?;
-        let it = py.detach(|| exchange::pack(slice, start, &self.read(), block_bytes));
+        let portion = portion.writable()?;
+        let it = py.detach(|| exchange::pack(portion, start, &self.read(), block_bytes));
         Ok((it.hash, it.checksums, it.sum, it.magnitudes))
     }
 }
@@ -64,11 +64,11 @@ impl Sources {
 pub fn fingerprints(
     py: Python<'_>,
     buckets: Vec<Py<Sources>>,
-    slice_bytes: usize,
+    portion_bytes: usize,
     measures: bool,
 ) -> (Vec<i64>, f64, f64) {
     let sources: Vec<_> = buckets.iter().flat_map(|it| it.get().read()).collect();
-    let (hashes, summary) = py.detach(|| exchange::fingerprints(&sources, slice_bytes, measures));
+    let (hashes, summary) = py.detach(|| exchange::fingerprints(&sources, portion_bytes, measures));
     (hashes.into_iter().map(u64::cast_signed).collect(), summary.norm_squared, summary.sum)
 }
 
@@ -100,16 +100,16 @@ pub fn average_blocks(
 
 /// Gives the checksums, the sum and the squares.
 #[pyfunction]
-pub fn finish_slice(
+pub fn finish_portion(
     py: Python<'_>,
-    mut slice: Memory,
+    mut portion: Memory,
     divisor: usize,
     block_bytes: usize,
     summed: (usize, usize),
     measured: Vec<(usize, usize)>,
 ) -> PyResult<(Vec<u64>, f64, f64)> {
-    let (slice, summed) = (slice.writable()?, summed.0..summed.1);
+    let (portion, summed) = (portion.writable()?, summed.0..summed.1);
     let measured: Vec<_> = measured.into_iter().map(|(start, stop)| start..stop).collect();
-    let it = py.detach(|| exchange::finish(slice, divisor, block_bytes, &summed, &measured));
+    let it = py.detach(|| exchange::finish(portion, divisor, block_bytes, &summed, &measured));
     Ok((it.checksums, it.sum, it.squares))
 }

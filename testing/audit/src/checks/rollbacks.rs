@@ -56,13 +56,13 @@ pub fn needed(&Evidence { run, record, log, .. }: &Evidence) -> Check {
         if is_ordered(record, log, step) {
             continue;
         }
-        let witness = Witness { record, log, faults, ranks: run.ranks, rollback: rollback.seen };
+        let remains = Remains { record, log, faults, ranks: run.ranks, rollback: rollback.seen };
         let lost: Vec<_> = abandoned(log, step).filter(|&it| log.origin_of(it) == it).collect();
         let is_wrong = |fault: &Fault| fault.action == "miscompute" && fault.t < rollback.seen.t;
         let why_not = match lost.first() {
             None => Some("it abandons no update".to_owned()),
-            Some(_) if witness.had_the_state(step - 1) => Some("hosts had the state".to_owned()),
-            Some(&first) if witness.had_the_sum(first) => {
+            Some(_) if remains.had_the_state(step - 1) => Some("hosts had the state".to_owned()),
+            Some(&first) if remains.had_the_sum(first) => {
                 Some(format!("hosts had the sum of step {first}"))
             }
             Some(_) if run.workload.is_some() && !faults.iter().any(is_wrong) => {
@@ -95,7 +95,7 @@ fn is_ordered(record: &Record, log: &Log, step: Step) -> bool {
 }
 
 /// What the hosts still had at a rollback, or would have brought back within the shortest wait.
-struct Witness<'a> {
+struct Remains<'a> {
     record: &'a Record,
     log: &'a Log<'a>,
     faults: &'a [Fault],
@@ -103,7 +103,7 @@ struct Witness<'a> {
     rollback: Seen,
 }
 
-impl Witness<'_> {
+impl Remains<'_> {
     fn faults_since(&self, host: &str, since_t: f64) -> impl Iterator<Item = &Fault> {
         let faults = self.faults.iter().filter(move |fault| fault.struck(host));
         faults.filter(move |fault| fault.overlaps(since_t, self.rollback.t))

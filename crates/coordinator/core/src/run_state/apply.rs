@@ -474,7 +474,7 @@ impl RunState {
             Review::Check(checks) | Review::Sample { checks, .. } => {
                 checks.iter().any(|it| self.reviews.on_trial.contains(it.of))
             }
-            // Every pass is made again, and any group may be needed as a witness.
+            // Every pass is made again, and any group may be needed as a referee.
             Review::Retry | Review::AwaitData | Review::Dispute(_) => true,
             _ => false,
         };

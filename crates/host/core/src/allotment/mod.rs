@@ -24,7 +24,7 @@
 //! **Ranks are sorted by zone, and each zone's ranges ascend with its ranks.** What a host sends or
 //! receives in a stage therefore lies in memory rank by rank, as one all-to-all needs it.
 //!
-//! **A host's partners do not depend on what is exchanged.** Ranges are fixed fractions of a slice,
+//! **A host's partners do not depend on what is exchanged.** Ranges are fixed fractions of a portion,
 //! and the report goes the same ways. So a host connects only to [`Allotment::partners`].
 
 mod disks;

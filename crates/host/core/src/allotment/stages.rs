@@ -1,4 +1,4 @@
-//! What one host sends, receives and adds in each stage of the exchange of one slice.
+//! What one host sends, receives and adds in each stage of the exchange of one portion.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,13 +24,13 @@ type Turn = (Vec<usize>, Vec<usize>);
 
 /// One host's part in one stage. All lengths count floats, and each list of them is by rank.
 ///
-/// Before the stage a host *holds* a range of the slice: all of it in the first stage, and later the
+/// Before the stage a host *holds* a range of the portion: all of it in the first stage, and later the
 /// range that it has added in the stage before.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stage {
-    /// The range of the slice that the host holds.
+    /// The range of the portion that the host holds.
     pub held: Range<usize>,
-    /// The range of the slice that the host adds.
+    /// The range of the portion that the host adds.
     pub added: Range<usize>,
     /// There are several turns only if some host computes several gradients. What arrives, end to end,
     /// makes one row of the length of `added` for each term of the sum.
@@ -46,7 +46,7 @@ pub struct Stage {
 /// The ranks of one zone.
 type Team = Range<usize>;
 
-/// A host adds the part with this number, of so many equal parts of a slice.
+/// A host adds the part with this number, of so many equal parts of a portion.
 #[derive(Clone, Copy)]
 struct Part {
     number: usize,
@@ -54,7 +54,7 @@ struct Part {
 }
 
 impl Allotment {
-    /// The stages for a slice of this length, in the order of the reduce-scatter.
+    /// The stages for a portion of this length, in the order of the reduce-scatter.
     pub fn stages(&self, rank: usize, floats: usize) -> Vec<Stage> {
         // With a little padding, blocks of zones that are alike have one length, and share launches.
         let (units, finest) = (floats.div_ceil(UNIT_FLOATS), self.finest_cut());
@@ -75,9 +75,9 @@ impl Allotment {
         })
     }
 
-    /// The other ranks with which this one exchanges anything, for slices and messages of any length.
+    /// The other ranks with which this one exchanges anything, for portions and messages of any length.
     pub fn partners(&self, rank: usize) -> Vec<usize> {
-        // Two ranges overlap only if the exact fractions do, and in so long a slice those all show.
+        // Two ranges overlap only if the exact fractions do, and in so long a portion those all show.
         let stages = self.stages(rank, 1 << 40);
         let is_partner = |other: usize, stage: &Stage| {
             stage.shared[other] + stage.gathered[other] > 0
@@ -134,7 +134,7 @@ impl Allotment {
         stages
     }
 
-    /// The longest slice of which no host receives or shares more than `room_floats` in any stage.
+    /// The longest portion of which no host receives or shares more than `room_floats` in any stage.
     pub fn floats_max(&self, room_floats: usize) -> usize {
         let (mut units, mut former) = (usize::MAX, vec![1; self.hosts()]);
         for (nth, (level, parts)) in self.staged.iter().rev().zip(self.parts()).enumerate() {
@@ -175,7 +175,7 @@ impl Allotment {
         self.staged.iter().rev().map(of_stage).collect()
     }
 
-    /// The smallest part is a slice divided by this.
+    /// The smallest part is a portion divided by this.
     fn finest_cut(&self) -> usize {
         self.parts().iter().flatten().map(|it| it.of).max().unwrap_or(1)
     }

@@ -42,7 +42,7 @@ fn add(order: &[Order], row: &impl Fn(usize) -> String) -> String {
     sum_of(order.iter().map(term).collect())
 }
 
-/// Runs the exchange of a slice. Each value also names its place, which must not get mixed up.
+/// Runs the exchange of a portion. Each value also names its place, which must not get mixed up.
 fn exchange(allotment: &Allotment, floats: usize, room_floats: usize) -> Vec<Vec<String>> {
     let ranks = 0..allotment.hosts();
     let stages = Vec::from_iter(ranks.clone().map(|rank| allotment.stages(rank, floats)));

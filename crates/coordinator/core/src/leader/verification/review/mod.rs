@@ -492,7 +492,7 @@ fn retry(view: View, verdicts: &Verdicts) -> Need {
     // vouch for it. It is logged alone, so that no spare moves in and a faulty machine leaves unnamed.
     let unusable = verdicts.batches.iter().filter(|it| matches!(it.1, Verdict::Unusable));
     let outliers = unusable.filter(|(batch, _)| !step.limits.is_plausible(batch.own()));
-    opinions.extend(outliers.filter(|it| step.witnesses.is_ring(it.0.own())).find_map(
+    opinions.extend(outliers.filter(|it| step.referees.is_ring(it.0.own())).find_map(
         |(batch, _)| {
             let ordinary =
                 batch.results.iter().find(|it| step.limits.differ_grossly(batch.own(), it));

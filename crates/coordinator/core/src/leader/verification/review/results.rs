@@ -39,28 +39,28 @@ pub struct StepResults {
     /// For each group that has computed a batch of its own a second time, whether that worked.
     pub controls: BTreeMap<GroupId, bool>,
     pub limits: Limits,
-    pub witnesses: Witnesses,
+    pub referees: Referees,
     /// The groups in whose own gradients the part of some rank has vanished.
     pub lopsided: GroupSet,
 }
 
 /// The groups that can confirm an outlier. If any group could, two machines that are wrong alike
 /// would confirm each other.
-pub struct Witnesses {
+pub struct Referees {
     /// These groups have an ordinary gradient of their own. In a replay, one of several is enough.
     ordinary: GroupSet,
     /// These have a finite one, or no batch at all, as in a replay of a step that they missed.
     able: GroupSet,
     limits: Limits,
     /// The whole ring has got nothing but outliers. So the weights are the cause, and new batches would
-    /// not help. Every able group is then a witness, and a majority decides.
+    /// not help. Every able group is then a referee, and a majority decides.
     is_spike: bool,
     /// No earlier step says which norms are ordinary, and those of this one are far apart without a
     /// majority.
     is_split: bool,
 }
 
-impl Witnesses {
+impl Referees {
     /// Whether no other group has shown that it is sound, so that nothing says which machine is right.
     /// The next group alone then checks the batch, and nobody is blamed for a difference.
     pub fn is_ring(&self, own: &GroupResult) -> bool {
@@ -123,7 +123,7 @@ impl StepResults {
                     .iter()
                     .all(|other| it.has_ranks() && self.limits.agree(it.own(), other))
         };
-        !self.witnesses.is_split && self.lopsided.is_empty() && self.batches.iter().all(is_plain)
+        !self.referees.is_split && self.lopsided.is_empty() && self.batches.iter().all(is_plain)
     }
 
     /// Leaves out the batches that their groups have not finished.
@@ -149,7 +149,7 @@ impl StepResults {
             }
         }
         let (limits, is_split) = limits(view, &batches);
-        add_witnesses(view, limits, &mut batches);
+        add_referees(view, limits, &mut batches);
         let groups = |has: &dyn Fn(&GroupResult) -> bool| {
             GroupSet::from_iter(batches.iter().map(Batch::own).filter(|it| has(it)).map(|it| it.by))
         };
@@ -162,17 +162,17 @@ impl StepResults {
             controls.extend(idle.iter().map(|group| (group, false)));
             able.extend(idle.iter());
         }
-        let mut witnesses = Witnesses { ordinary, able, limits, is_spike: false, is_split };
-        witnesses.is_spike = batches.iter().all(|it| witnesses.has_only_outliers(it));
+        let mut referees = Referees { ordinary, able, limits, is_spike: false, is_split };
+        referees.is_spike = batches.iter().all(|it| referees.has_only_outliers(it));
         for batch in batches.iter_mut().filter(|it| it.results.len() > 1) {
-            let (own, may_confirm) = (batch.own().by, witnesses.of(batch.own()));
+            let (own, may_confirm) = (batch.own().by, referees.of(batch.own()));
             batch.results.retain(|it| {
                 let is_outlier = it.norm().is_some() && !limits.is_plausible(it);
                 it.by == own || !is_outlier || may_confirm.contains(&it.by)
             });
         }
         let lopsided = lopsided(view, &batches);
-        Self { batches, controls, limits, witnesses, lopsided }
+        Self { batches, controls, limits, referees, lopsided }
     }
 
     /// See [`VoteResult::fingerprint`](crate::run_state::VoteResult::fingerprint).
@@ -211,7 +211,7 @@ pub fn fingerprint_of<'a>(results: impl Iterator<Item = &'a GroupResult>) -> Dig
 
 /// Adds what groups on trial have made of the batches of groups on probation. Only an ordinary result
 /// counts, because such a group has no gradient of its own to show that it is sound.
-fn add_witnesses(view: View, limits: Limits, batches: &mut [Batch]) {
+fn add_referees(view: View, limits: Limits, batches: &mut [Batch]) {
     for by in view.run_state.reviews().on_trial.iter() {
         let passes = view.members(by).next().and_then(|host| view.passes(host));
         for &(of, _) in passes.iter().flat_map(|it| &it.checks) {

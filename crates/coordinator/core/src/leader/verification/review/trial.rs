@@ -112,15 +112,15 @@ fn in_place_of_checks(
     if !suspects.is_empty() {
         old.retain(|&it| !may_die.contains(it));
         // Two older groups keep their batches, and so can check each other and give a further opinion.
-        // If a step has no time for that, two witnesses make a majority at once.
+        // If a step has no time for that, two referees make a majority at once.
         let wanted = 2 - usize::from(view.budget().unspent().affords_passes(view.longest_pass()));
         let each = wanted.min(spare.min(old.len().saturating_sub(2)) / suspects.len());
         let is_at_risk = suspects.iter().any(|&it| may_die.contains(it));
         if each == 0 || is_at_risk || view.run_state.are_batches_fixed() {
             return None;
         }
-        let witnesses = old.drain(old.len() - each * suspects.len()..);
-        checks.extend(witnesses.zip(suspects.iter().cycle()).map(|(by, &of)| Check { of, by }));
+        let referees = old.drain(old.len() - each * suspects.len()..);
+        checks.extend(referees.zip(suspects.iter().cycle()).map(|(by, &of)| Check { of, by }));
     }
     checks.extend(pair(view, new, old, may_die));
     Some(checks)
@@ -154,9 +154,9 @@ fn counterpart<'a>(view: View, step: &'a StepResults, by: GroupId) -> Option<&'a
 /// The groups on trial that have a result to compare, each with the batch and whether they agree.
 fn outcomes(view: View, step: &StepResults) -> impl Iterator<Item = (Check, bool)> {
     view.run_state.reviews().on_trial.iter().filter_map(move |by| {
-        // The review itself judges what a witness has got.
-        let is_no_witness = |batch: &&Batch| batch.results.iter().all(|it| it.by != by);
-        let batch = counterpart(view, step, by).filter(is_no_witness)?;
+        // The review itself judges what a referee has got.
+        let is_no_referee = |batch: &&Batch| batch.results.iter().all(|it| it.by != by);
+        let batch = counterpart(view, step, by).filter(is_no_referee)?;
         let (check, own) = (Check { of: batch.part.group, by }, batch.own());
         let result = checked(view, check)?;
         Some((check, step.limits.agree(&result, own)))

@@ -123,7 +123,7 @@ impl Verdict {
         repeats: &Repeats,
     ) -> Self {
         let is_doubted =
-            was_disputed || step.witnesses.is_split() || step.lopsided.contains(batch.part.group);
+            was_disputed || step.referees.is_split() || step.lopsided.contains(batch.part.group);
         let own = batch.own();
         // A failed check counts only once its group has computed a batch of its own again.
         let counts = |it: &GroupResult| {
@@ -134,7 +134,7 @@ impl Verdict {
             Finding::Confirmed => Self::Confirmed,
             Finding::BadBatch(reason) => Self::BadBatch(reason),
             Finding::BadMachine { wrong, .. }
-                if step.witnesses.is_ring(own) && counted[wrong].norm().is_some() =>
+                if step.referees.is_ring(own) && counted[wrong].norm().is_some() =>
             {
                 Self::Unusable
             }
@@ -231,7 +231,7 @@ fn are_alike(batch: &Batch) -> bool {
 
 /// The groups that could vouch for this batch, and have not computed it.
 fn checkers(view: View, step: &StepResults, batch: &Batch) -> Vec<GroupId> {
-    let mut fit = step.witnesses.of(batch.own());
+    let mut fit = step.referees.of(batch.own());
     fit.retain(|&group| batch.results.iter().all(|it| it.by != group));
     fit.sort_by_key(|&group| (is_on_probation(view, group), is_new(view, group)));
     fit

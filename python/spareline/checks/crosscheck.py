@@ -16,7 +16,7 @@ from spareline.process.background import in_background
 _STORES = 2
 
 
-class Witness:
+class Crosscheck:
     def __init__(self) -> None:
         #: That of the latest exchange, which names the hosts that have the same state.
         self.roster: Roster | None = None
@@ -51,6 +51,6 @@ class Witness:
             with store_of(peer, lambda: next(attempts, False), user=self) as store:
                 return question(store)
 
-        asked = [in_background("witness", partial(ask, each)) for each in peers]
+        asked = [in_background("crosscheck", partial(ask, each)) for each in peers]
         with suppress(TimeoutError):
             yield from (it.result() for it in as_completed(asked, seconds) if not it.exception())
