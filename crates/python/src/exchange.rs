@@ -181,6 +181,28 @@ pub fn finish(
     finished
 }
 
+/// Adds the checksum of each block to its own word of `checksums`. The blocks lie end to end, and
+/// after the end of `all` they begin again. `None` if one does not fit.
+pub fn note_blocks(
+    checksums: &mut [u8],
+    all: &[u8],
+    sizes_bytes: impl Iterator<Item = usize>,
+) -> Option<()> {
+    let (mut start, mut latest) = (0, (0..0, 0));
+    let words = checksums.as_chunks_mut().0.iter_mut();
+    for (word, size) in words.zip(sizes_bytes).filter(|&(_, size)| size > 0) {
+        let range = start..start + size;
+        // An all-gather mostly sends one block to all.
+        if range != latest.0 {
+            let block = all.get(range.clone())?;
+            latest = (range, checksum(block, after(block)));
+        }
+        *word = u64::from_le_bytes(*word).wrapping_add(latest.1).to_le_bytes();
+        start = (start + size) % all.len();
+    }
+    Some(())
+}
+
 /// What the sources have inside one portion, each piece with its offset in the bucket.
 fn pieces<'a>(sources: &'a [Source], portion: Range<usize>) -> impl Iterator<Item = Source<'a>> {
     sources.iter().flat_map(move |&(offset, floats)| {

@@ -328,7 +328,8 @@ def _add_checksums(checksums: Tensor, blocks: Tensor, lengths: Sequence[int]) ->
     Neighbours of one length share a launch, so a larger lane takes no more of those.
     """
     if blocks.is_cpu:
-        return _add_checksums_on_cpu(checksums, blocks, lengths)
+        words = blocks if blocks.dtype == torch.float32 else blocks.view(torch.uint8)
+        return _native.note_blocks(_memory(checksums), _memory(words), lengths, blocks.itemsize)
     rank = start = 0
     for length, run in groupby(lengths):
         end = rank + len(list(run))
@@ -339,19 +340,6 @@ def _add_checksums(checksums: Tensor, blocks: Tensor, lengths: Sequence[int]) ->
             checksums[rank : rank + ranks].add_(of_words(words))
             rank, start = rank + ranks, (start + count * length) % len(blocks)
         rank = end
-
-
-def _add_checksums_on_cpu(checksums: Tensor, blocks: Tensor, lengths: Sequence[int]) -> None:
-    ranks = np.flatnonzero(lengths)
-    if len(ranks):
-        words = blocks.view(torch.int64).numpy()
-        sizes = np.asarray(lengths)[ranks] * blocks.element_size() // words.itemsize
-        starts = (sizes.cumsum() - sizes) % len(words)
-        # Copies may be cut at different places, so this adds up pieces, and then takes differences.
-        edges = np.unique([*starts, *(starts + sizes) % len(words)])
-        sums = np.concatenate([[0], np.add.reduceat(words, edges).cumsum()])
-        first, last = edges.searchsorted(starts), edges.searchsorted(starts + sizes)
-        checksums.numpy()[ranks] += sums[last] - sums[first]
 
 
 def _total(floats: Tensor) -> Tensor:

@@ -98,6 +98,20 @@ pub fn average_blocks(
     Ok((it.checksums, it.mean_checksum, it.mean_sum))
 }
 
+/// `checksums` has a word for each of the `lengths`, which count elements.
+#[pyfunction]
+pub fn note_blocks(
+    py: Python<'_>,
+    mut checksums: Memory,
+    blocks: Memory,
+    lengths: Vec<usize>,
+    element_bytes: usize,
+) -> PyResult<()> {
+    let (checksums, sizes) = (checksums.writable()?, lengths.iter().map(|it| it * element_bytes));
+    py.detach(|| exchange::note_blocks(checksums, blocks.as_ref(), sizes))
+        .ok_or_else(|| PyValueError::new_err("a block reaches beyond the end"))
+}
+
 /// Gives the checksums, the sum and the squares.
 #[pyfunction]
 pub fn finish_portion(

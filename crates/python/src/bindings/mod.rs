@@ -46,7 +46,7 @@ mod _native {
         digests::{Sweep, Words},
         environment::reserve_variable,
         errors::{BadInputError, InternalError, RunHaltedError, SparelineError, UnavailableError},
-        exchange::{Sources, average_blocks, fingerprints, finish_portion, hash_each},
+        exchange::{Sources, average_blocks, fingerprints, finish_portion, hash_each, note_blocks},
         exit::terminate_handler,
         host::{Host, Options},
         identities::{hash_identities, instances},
