@@ -8,7 +8,7 @@ launches nothing on a GPU, so it needs no place in the order of launches.
 """
 
 import math
-from collections.abc import Callable, Collection, Hashable, Iterator, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from dataclasses import replace
@@ -85,6 +85,8 @@ class Lane:
         self._device, self._is_on_gpu = device, device.type == "cuda"
         self._may_use_nccl = self._is_on_gpu and backends.uses_nccl
         self._unfinished: list[dist.Work] = []
+        #: By tag, the receives of the calls that `expect` has announced.
+        self._expected: dict[int, list[list[dist.Work]]] = {}
         self._together: list[messages.AllToAll] | None = None
         self.own_store_user = name, rank
         self._store_user, self._communicator = store_user or self.own_store_user, None
@@ -194,6 +196,18 @@ class Lane:
         arguments = with_split_sizes((into, of, list(expected), list(sent)), self.size)
         return self._launch(lambda group: group.alltoall_base, arguments, dist.AllToAllOptions())
 
+    def expect(self, calls: Iterable[tuple[Tensor, Sequence[int]]], tag: int) -> None:
+        """Lets the blocks of the next sparse all-to-alls with this tag come from now on.
+
+        Each of the `calls` is an `into` in host memory, and its `expected`.
+        """
+        mesh = self._communicator
+        assert mesh is not None
+        with mesh.launching() as group:
+            for into, lengths in calls:
+                receives = messages.expect(group, mesh.ranks, into, lengths, tag)
+                self._expected.setdefault(tag, []).append(receives)
+
     @contextmanager
     def as_one_launch(self) -> Iterator[None]:
         """Only for NCCL. The block's sparse all-to-alls start at its end, and run side by side."""
@@ -244,6 +258,9 @@ class Lane:
 
     def drain(self) -> bool:
         """After an abort, waits for Gloo's works. Returns whether none can still write."""
+        while self._expected:
+            for receives in self._expected.popitem()[1]:
+                self._watch(messages.Messages(receives, bool), bool)
         if self._communicator is None or not self._unfinished:
             return True
         while self._unfinished:
@@ -288,10 +305,17 @@ class Lane:
         mesh = self._communicator
         assert mesh is not None
         with mesh.launching() as group:
-            sent = messages.launch(group, mesh.ranks, calls, sparse.tag, uses_nccl=mesh.uses_nccl)
-        if sent is None:
-            return None
-        sent.watch(partial(mesh.abort, wait=False), sparse.on_end)
+            early, tag = self._expected.get(sparse.tag, [[]]), sparse.tag
+            sent = messages.launch(group, mesh.ranks, calls, tag, early[0], uses_nccl=mesh.uses_nccl)
+        # Until here `drain` had to find those receives.
+        del early[0]
+        if not early:
+            self._expected.pop(tag, None)
+        return None if sent is None else self._watch(sent, sparse.on_end)
+
+    def _watch(self, sent: messages.Messages, on_end: Callable[[], object]) -> dist.Work:
+        assert self._communicator is not None
+        sent.watch(partial(self._communicator.abort, wait=False), on_end)
         self._unfinished.append(work := cast(dist.Work, sent))
         return work
 

@@ -66,11 +66,25 @@ class Messages:
         return True
 
 
+def expect(
+    group: dist.ProcessGroup, ranks: Sequence[int], into: Tensor, lengths: Sequence[int], tag: int
+) -> list[dist.Work]:
+    """Posts the receives of a later `launch` over Gloo.
+
+    Gloo sends a block only once it has heard of its receive. A host that is behind would otherwise
+    wait for a round trip in every stage, for blocks that could have been there already.
+    """
+    incoming = _blocks(into, lengths, ranks)
+    _take(incoming, group.rank())
+    return _post(group, incoming, [], tag)
+
+
 def launch(
     group: dist.ProcessGroup,
     ranks: Sequence[int],
     calls: Sequence[AllToAll],
     tag: int,
+    receives: list[dist.Work],
     *,
     uses_nccl: bool,
 ) -> Messages | None:
@@ -79,6 +93,7 @@ def launch(
     Args:
         ranks: The backend's rank for each rank of the lane.
         calls: NCCL runs them at the same time, as one kernel. Gloo takes only one.
+        receives: What `expect` has given for that one, if anything.
     """
     if uses_nccl:
         blocks = [_cut(each, ranks, group.rank()) for each in calls]
@@ -90,7 +105,8 @@ def launch(
     (call,) = calls
     # Gloo's own messages cannot have a GPU's memory.
     staged = call._replace(into=call.into.cpu(), of=call.of.cpu())
-    works = _post(group, *_cut(staged, ranks, group.rank()), tag)
+    incoming, outgoing = _cut(staged, ranks, group.rank())
+    works = receives + _post(group, [] if receives else incoming, outgoing, tag)
     return Messages(works, partial(call.into.copy_, staged.into) if call.into.is_cuda else bool)
 
 
