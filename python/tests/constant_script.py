@@ -11,6 +11,7 @@ from torch import Tensor, nn
 from torch.utils.data import DataLoader
 
 import spareline
+from spareline.gradients.lane import Lane
 
 parser = argparse.ArgumentParser()
 parser.add_argument("out", type=Path)
@@ -44,6 +45,18 @@ if args.fsdp:
     fully_shard(model)
 optimizer = torch.optim.SGD(model.parameters(), 0.01, momentum=0.5)
 totals = {"batches": 0, "samples": 0, "indices": 0}
+
+
+def damaging(lane: Lane, into: Tensor, of: Tensor, *rest, all_to_all=Lane.all_to_all):
+    """The file `damage` has one bit flip on its way, after the lane's first exchange."""
+    if lane.rank == 1 and lane.schedule and (args.out / "damage").exists():
+        (args.out / "damage").unlink()
+        of.view(torch.uint8)[1].bitwise_xor_(1)
+    return all_to_all(lane, into, of, *rest)
+
+
+if (args.out / "damage").exists():
+    Lane.all_to_all = damaging
 
 
 def split(indices: list[int]) -> spareline.Microbatches:

@@ -615,12 +615,16 @@ def test_a_wrong_guess_on_one_host_is_corrected_and_explained(lane_of, surprise,
     lane.run_step(lambda host: host.backward(2))
 
 
-def flip_in_calls(monkeypatch, name: str, calls: Container[int], bit: int) -> None:
-    """Damages the first word that one host sends in these calls of a collective."""
+def flip_in_calls(monkeypatch, name: str, calls: Container[int], bit: int, dtypes=None) -> None:
+    """Damages the first word that one host sends in these calls of a collective.
+
+    With `dtypes`, only the calls that carry one of those count.
+    """
     collective, numbers = getattr(Collectives, name), count()
 
     def flipping(lane, *arguments):
-        if lane.rank == (0 if name == "broadcast" else 1) and next(numbers) in calls:
+        counts = dtypes is None or arguments[0].dtype in dtypes
+        if lane.rank == (0 if name == "broadcast" else 1) and counts and next(numbers) in calls:
             sent = arguments[1 if name == "all_to_all" else 0]
             sent.view(torch.uint8).view(-1)[bit // 8].bitwise_xor_(1 << bit % 8)
         return collective(lane, *arguments)
@@ -642,11 +646,51 @@ def test_any_bit_that_flips_in_a_block_is_sent_again(lane_of, workers, wire_dtyp
 def test_any_bit_that_flips_in_any_stage_is_sent_again(lane_of, wire_dtype, monkeypatch, caplog):
     monkeypatch.setattr(bucketing, "_BUCKET_FLOATS_MIN", 1 << 20)
     lane, workers = in_zones(lane_of, "pods in sites", wire_dtype=wire_dtype)
-    for call in range(6):
+    lane.connected_in = 0
+    for lane.generation in range(6):
         with monkeypatch.context() as patch:
-            flip_in_calls(patch, "all_to_all", [call], 0)
+            flip_in_calls(patch, "all_to_all", [lane.generation], 0)
             lane.run_step(workers=workers)
     assert caplog.text.count("damaged") == 6 * 4
+
+
+@pytest.mark.parametrize("kind", ["cpu"])
+@pytest.mark.parametrize("wire_dtype", [torch.float32, torch.bfloat16])
+def test_any_bit_that_flips_beside_an_early_report_withholds_a_vote(
+    lane_of, wire_dtype, monkeypatch, caplog
+):
+    """The six hops of a portion and the receipts. The redo keeps the connections."""
+    monkeypatch.setattr(bucketing, "_BUCKET_FLOATS_MIN", 1 << 20)
+    lane, workers = in_zones(lane_of, "pods in sites", wire_dtype=wire_dtype)
+    with_incarnations(lane).run_step(workers=workers)
+    backends, blocks = list(map(backend_of, lane.hosts)), [wire_dtype, torch.float32]
+    for call, dtypes in [*((it, blocks) for it in range(6)), (0, [torch.int64])]:
+        caplog.clear()
+        with monkeypatch.context() as patch:
+            flip_in_calls(patch, "all_to_all", [call], 0, dtypes)
+            results = lane.exchange(lane.announce(workers))
+        assert {*map(type, results)} == {Done.Exchanged, Done.Failed}
+        assert "came damaged" in caplog.text
+        lane.generation += 1
+        lane.check(lane.exchange(lane.announce(workers), body=None))
+    assert list(map(backend_of, lane.hosts)) == backends
+
+
+@pytest.mark.parametrize("kind", ["cpu"])
+def test_a_wrong_guess_that_is_sent_again_hides_no_damage_to_another_bucket(lane_of, monkeypatch):
+    def edit(host: Host) -> None:
+        host.backward()
+        host.wait_for_guesses()
+        host.model[1].weight.grad.add_(1)
+
+    lane, _ = in_zones(lane_of, "two pods")
+    lane.gradient_zones = lane.zones
+    for _ in range(3):
+        lane.run_step()
+    flip_in_calls(monkeypatch, "all_to_all", [0], 0)
+    results = lane.exchange(lane.announce(), edit)
+    assert len(lane.hosts[0].sends) == len(lane.hosts[0].gradients.bucketing.buckets) + 1
+    assert isinstance(results[0], Done.Failed)
 
 
 @pytest.mark.parametrize("method", ["add", "pass_on", "note_received"])

@@ -54,7 +54,7 @@ def assert_packs_like_torch(device: torch.device, rank: int, allotment: Allotmen
         assert float(squares) == pytest.approx(
             sum(float(it.square().sum()) for it in given[:3] + given[4:])
         )
-        found.append([flat, hashes, passes.checksums.take(), signed])
+        found.append([flat, hashes, passes.checksums.words(has_paths=True), signed])
     assert all(map(torch.equal, *found))
 
 

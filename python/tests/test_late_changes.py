@@ -62,7 +62,10 @@ REFUSED: dict[str, tuple[Change, str]] = {
         lambda model, _: model.register_buffer("mask", torch.ones(1)),
         "the persistent buffer `mask`",
     ),
-    "a new module": (lambda model, _: setattr(model, "head", nn.Linear(1, 1)), "`head.weight`|`modules`"),
+    "a new module": (
+        lambda model, _: setattr(model, "head", nn.Linear(1, 1)),
+        "`head.weight`|`modules`",
+    ),
     "another class": (lambda model, _: setattr(model, "__class__", Doubled), "the class of"),
     "fewer params": (lambda _, it: it.param_groups[0]["params"].pop(), "`params` of an optimizer"),
     "a cleared state": (lambda _, it: it.state.clear(), "changed `optimizer.weight` outside"),

@@ -8,7 +8,7 @@ from safetensors.torch import load_file
 
 from cluster import Cluster
 from test_gpu_faults import OPTIONS
-from twins import CONSTANT_SCRIPT, GROUPS, strike_and_compare
+from twins import CONSTANT_SCRIPT, GROUPS, Twins, strike_and_compare
 
 ZONED = "function --zones west/pod1,east,west/pod1"
 
@@ -49,6 +49,17 @@ def test_no_fault_changes_a_bit_of_a_constant_batch_in_zones(cluster: Cluster, m
     monkeypatch.setattr("twins.GROUPS", 4)
     options = "--set groups_per_zone=2 --set stored_sums=off"
     strike_and_compare(cluster, "constant", "function --zones a,b,b,a", "kill blackout", options)
+
+
+def test_damage_that_only_its_receiver_sees_has_the_round_redone(cluster: Cluster):
+    """The other hosts have a wrong sum, and vote for it."""
+    (cluster.out / "damage").touch()
+    twins = Twins(cluster, "constant", "function --zones a,a,b", "--set groups_per_zone=2")
+    twins.launch("--steps=6")
+    cluster.finish()
+    assert not (cluster.out / "damage").exists()
+    assert any("came damaged" in it.read_text() for it in cluster.dir.glob("logs/*.log"))
+    twins.compare(cluster)
 
 
 @pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no GPU")

@@ -41,17 +41,20 @@ class Checksums:
         #: of this host's block of the average.
         self.totals = totals.view(torch.float64).view(-1, 3)
 
-    def take(self) -> Tensor:
-        """As int32, for the report. What is sent again afterwards starts with a clean slate."""
-        words = self._words.clone()
+    def words(self, *, has_paths: bool) -> Tensor:
+        """For the report, as a view of int32. Only the paths' part grows with the lane."""
+        return self._words[0 if has_paths else 2 * self._hosts :].view(torch.int32)
+
+    def forget_paths(self) -> None:
+        """What is sent again afterwards starts with a clean slate."""
         self._words[: 2 * self._hosts].zero_()
-        return words.view(torch.int32)
 
     def compare(self, rows: NDArray[np.int32], gradients: int) -> Findings:
-        """From each host's `take`."""
+        """From each host's `words`."""
         words, hosts = rows.copy().view(np.int64), self._hosts
-        damaged = np.argwhere(words[:, :hosts] != words[:, hosts : 2 * hosts].T).tolist()
-        totals = words[:, 2 * hosts :].view(np.float64)
+        paths, totals = np.hsplit(words, [words.shape[1] - self.totals.numel()])
+        damaged = np.argwhere(paths[:, :hosts] != paths[:, hosts:].T).tolist() if paths.size else []
+        totals = totals.view(np.float64)
         # Each addition rounds, and so do the wire's type and the division. So does `size`, which is
         # why this is four times what they can lose. A GPU also adds each row in float32.
         share = 2 * gradients * _EPS + 4 * self._wire.eps

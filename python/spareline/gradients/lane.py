@@ -306,7 +306,9 @@ class Lane:
         assert mesh is not None
         with mesh.launching() as group:
             early, tag = self._expected.get(sparse.tag, [[]]), sparse.tag
-            sent = messages.launch(group, mesh.ranks, calls, tag, early[0], uses_nccl=mesh.uses_nccl)
+            sent = messages.launch(
+                group, mesh.ranks, calls, tag, early[0], uses_nccl=mesh.uses_nccl
+            )
         # Until here `drain` had to find those receives.
         del early[0]
         if not early:

@@ -101,7 +101,7 @@ def agrees(device: torch.device) -> bool:
         for _, _, packed in passes.pack(0, offers):
             passes.note_sent(packed, passes.stages(len(packed))[0].turns[0][0])
         hashes, (squares, signed) = look(bucketing, offers, device)
-        exact = passes.flat, passes.hashes, passes.checksums.take(), hashes, signed
+        exact = passes.flat, passes.hashes, passes.checksums.words(has_paths=True), hashes, signed
         found.append((exact, float(squares)))
     (ours, our_squares), (theirs, their_squares) = found
     return all(map(torch.equal, ours, theirs)) and abs(our_squares / their_squares - 1) < 1e-5

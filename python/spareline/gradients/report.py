@@ -37,13 +37,17 @@ class Header(NamedTuple, Generic[_Words]):
     carried: _Words
     #: A `Word` for `link_speeds`.
     links: _Words
-    #: `Checksums.take`.
+    #: `Checksums.words`.
     checksums: _Words
 
 
 def encode(header: Header[Tensor], notes: list[Tensor]) -> Tensor:
     message = torch.cat([*header, *(each.view(torch.int32) for each in notes)])
     return torch.cat([message, seal_of(message).view(1)])
+
+
+def encoded_length(header: Header[Tensor], notes: list[Tensor]) -> int:
+    return sum(map(Tensor.numel, [*header, *notes])) + 1
 
 
 def decode(headers: NDArray[np.int32], buckets: int) -> Header[NDArray[np.int32]]:

@@ -121,7 +121,13 @@ class Round:
         on_portion = partial(Round._on_portion, weakref.proxy(self))
         on_arrival = partial(Round._on_arrival, weakref.ref(self))
         self.reduction = kind(
-            settings, lane, roster.allotment, on_portion, roster.stripe, on_arrival
+            settings,
+            lane,
+            roster.allotment,
+            on_portion,
+            roster.stripe,
+            on_arrival,
+            is_first=self.is_first,
         )
         lane.reach(self.reduction.partners)
         self._buffer, self._worker, self._host = settings.buffer, worker, host
@@ -177,7 +183,7 @@ class Round:
             self.guesses.add(offers[0].serial)
         self._launch(partial(self.reduction.send, index, offers, is_guess=is_guess))
         if is_last:
-            self._launch(self.reduction.finish_portions)
+            self._launch(self.reduction.end_buckets)
 
     def report(self, gradients: Sequence[Gradient], wish: Schedule) -> Report:
         """Waits for the sum. It is complete unless the report names stale buckets."""
