@@ -32,3 +32,8 @@ pub struct Lane {
     /// The machine of each of `peers`.
     pub machines: Vec<Option<MachineId>>,
 }
+
+impl Lane {
+    /// In a pause, a host without the state asks every other host of a lane up to this size for it.
+    pub const SEARCHED_HOSTS_MAX: usize = 16;
+}

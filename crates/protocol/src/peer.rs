@@ -97,6 +97,15 @@ pub enum PeerMessage {
         /// The numbers of the blocks.
         blocks: Vec<u32>,
     },
+    /// The same, but asks a neighbour that is loading this sum too. It sends each block once it has that.
+    WantRelayedBlocks {
+        /// The file that has the blocks.
+        file: SumFile,
+        /// The numbers of the blocks.
+        blocks: Vec<u32>,
+    },
+    /// That neighbour is itself still waiting for blocks of these files. It is repeated at each heartbeat.
+    StoredBlocksLater(Vec<SumFile>),
     /// Carries one block of a stored sum, which the holder has checked against its checksum.
     StoredBlock {
         /// The file that the block is from.
@@ -106,7 +115,7 @@ pub enum PeerMessage {
         /// The block's checksum.
         checksum: u32,
     },
-    /// The sender does not have this file, or has found it damaged.
+    /// The sender does not have this file, has found it damaged, or cannot get the blocks that it is to pass on.
     NoStoredBlocks(SumFile),
     /// Asks a host, usually of another lane, to store a copy of this stripe. Its blocks follow in order.
     KeepStripe {

@@ -78,6 +78,8 @@ pub struct Shape {
     pub jitter: f64,
     /// The longest that a sound network takes for a frame.
     pub latency: Duration,
+    /// The longest that a network delays the first packet between two hosts, as when it must find the path.
+    pub first_packet_time: Duration,
     /// The rate at which each host can send. With `None`, links only delay.
     pub link_bytes_per_s: Option<u64>,
     /// The longest that a sound disk takes for a coordinator's write.
@@ -149,6 +151,7 @@ impl Shape {
             compute_time: secs(1),
             jitter: 0.0,
             latency: ms(1),
+            first_packet_time: Duration::ZERO,
             link_bytes_per_s: None,
             sync_time: ms(1),
             sum_sync_time: Duration::from_micros(100),
@@ -202,6 +205,7 @@ impl Shape {
             compute_time,
             jitter: rng.pick(&[0.0, 0.05, 0.15]),
             latency: rng.between(Duration::from_micros(100), ms(25)),
+            first_packet_time: Duration::ZERO,
             sync_time: rng.between(Duration::from_micros(100), ms(15)),
             chunk_time: rng.between(ms(1), ms(200)),
             warm_time: rng.between(ms(1), ms(1500)),

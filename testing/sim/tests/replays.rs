@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Cause, Change};
-use spareline_protocol::{Command, Ending, Step};
+use spareline_protocol::{Command, Ending, GroupId, RunSpec, Step};
 use spareline_sim::{Determinism, Disk, Fault, Shape, World};
 
 use crate::staging::{FOR_GOOD, at_step, holder};
@@ -132,4 +132,83 @@ fn a_lane_that_leaves_the_log_between_two_votes_halts_the_run_and_blames_nobody(
         assert!(why.cause.starts_with("replaying step 45 gave rank 1 another state"), "{why:?}");
         assert_eq!((position(&world) > 45, blamed(&world)), (true, 0));
     }
+}
+
+/// Forty groups whose hosts pass the sums on by themselves. A sum is on four disks, and takes 20 ms on a link.
+fn large() -> Shape {
+    Shape {
+        own_exchange: true,
+        wants_transfer: false,
+        ballast_bytes: 2 << 20,
+        link_bytes_per_s: Some(100 << 20),
+        determinism: Determinism::Never,
+        coordinators: 1,
+        spares_per_domain: 0,
+        ..Shape::plain(40, 1)
+    }
+}
+
+/// It has ten steps to replay.
+fn about_to_replay(shape: Shape) -> World {
+    let mut world = at_step(shape, 0, 10);
+    cut_power(&mut world);
+    let is_replaying = |it: &World| {
+        position(it) == 0 && it.run_state().is_some_and(|it| !it.participants().is_empty())
+    };
+    assert_eq!(world.run_until(LIMIT, is_replaying), Ok(true));
+    world.take_changes();
+    world
+}
+
+fn evicted(world: &mut World) -> Vec<GroupId> {
+    let left = |it| {
+        if let Change::Participants { left, .. } = it {
+            Vec::from_iter(left.iter())
+        } else {
+            Vec::new()
+        }
+    };
+    world.take_changes().into_iter().flat_map(left).collect()
+}
+
+#[test]
+fn in_a_large_replay_no_host_has_many_peers_or_sends_many_sums() {
+    let mut world = about_to_replay(large());
+    assert_eq!(world.run_until(SECOND / 2, |it| position(it) >= 9), Ok(true));
+    assert!(world.host_nodes().all(|it| world.peers_of(it).len() <= 8));
+}
+
+#[test]
+fn slow_first_packets_get_nobody_evicted_from_a_replay() {
+    let mut world = about_to_replay(Shape { first_packet_time: SECOND * 5, ..large() });
+    assert_eq!(world.run_until(SECOND * 10, |it| position(it) >= 10), Ok(true));
+    assert_eq!(evicted(&mut world), []);
+}
+
+#[test]
+fn a_replay_goes_round_a_dead_link_and_evicts_only_a_host_that_reaches_nobody() {
+    for (from, is_evicted) in
+        [(vec![5, 7], false), (Vec::from_iter((0..40).filter(|&it| it != 6)), true)]
+    {
+        let mut world = about_to_replay(large());
+        let host = |group: u32| holder(&world, &format!("g{group}r0"));
+        let (a, b) = (vec![host(6)], Vec::from_iter(from.into_iter().map(host)));
+        world.inflict(Fault::Cut { from: a, to: b, is_one_way: false, severs: false }, FOR_GOOD);
+        assert_eq!(world.run_until(SECOND * 15, |it| position(it) >= 9), Ok(true));
+        assert_eq!(evicted(&mut world), Vec::from_iter(is_evicted.then_some(GroupId(6))));
+        assert_eq!(world.counts().rollbacks, 0);
+    }
+}
+
+#[test]
+fn in_a_pause_of_a_large_run_the_one_live_copy_is_found_from_afar() {
+    let spec = RunSpec { min_groups: 2, ..large().spec };
+    let mut world = at_step(Shape { spec, ..large() }, 0, 3);
+    for group in 1..40 {
+        let (node, time) =
+            (holder(&world, &format!("g{group}r0")), if group == 20 { SECOND } else { FOR_GOOD });
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, time);
+    }
+    assert_eq!(world.run_until(SECOND * 10, |it| it.committed() >= Step(6)), Ok(true));
+    assert!(!world.take_changes().iter().any(|it| matches!(it, Change::Restore { .. })));
 }

@@ -62,6 +62,7 @@ mod testing;
 mod ties;
 mod trainer;
 mod transfer;
+mod trees;
 mod view;
 
 pub use self::{

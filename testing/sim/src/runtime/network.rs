@@ -1,7 +1,10 @@
 //! Connections that behave like TCP's: each keeps its order and loses frames only by closing,
 //! but stalls for as long as its path is cut. Between connections there is no order at all.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use spareline_host_core::Route;
 use spareline_protocol::PeerMessage;
@@ -43,6 +46,15 @@ impl World {
         sides.filter(|&side| !self.is_closed(side)).collect()
     }
 
+    /// The hosts to or from which this node has an open connection.
+    pub fn peers_of(&self, node: Node) -> BTreeSet<Node> {
+        let open = self.connections.iter().filter(|it| it.is_established);
+        let pairs = open.filter(|it| !it.ends.iter().any(|end| end.is_closed));
+        let pairs = pairs.map(|it| it.ends.each_ref().map(|end| end.node));
+        let ends = pairs.filter(|it| it.contains(&node)).flatten();
+        ends.filter(|&it| it != node && self.is_host(it)).collect()
+    }
+
     pub(crate) fn latency(&mut self, from: Node, to: Node) -> Duration {
         self.rng.up_to(self.shape.latency + self.lag(from, to))
     }
@@ -57,6 +69,11 @@ impl World {
         let end =
             |node| End { node, is_closed: false, coming: VecDeque::new(), is_receiving: false };
         let dial_until = self.now + delay + DIAL_TIME_MAX;
+        let is_slow = self.is_host(to) && !self.shape.first_packet_time.is_zero();
+        let delay = match is_slow && !self.peers_of(from).contains(&to) {
+            true => delay + self.rng.up_to(self.shape.first_packet_time),
+            false => delay,
+        };
         let id = ConnectionId(self.connections.len());
         let ends = [end(to), end(from)];
         self.connections.push(Connection { purpose, is_established: false, dial_until, ends });

@@ -178,8 +178,12 @@ impl Cluster {
 
     /// The same for a host that had several, of which the log names one.
     pub fn had_broken_links(&mut self, evicted: &str, peer: &str, broken_links: u32) {
-        let evidence =
-            Evidence::BrokenLink { peer: self.host(peer), peer_slot: None, broken_links };
+        let evidence = Evidence::BrokenLink {
+            peer: self.host(peer),
+            peer_slot: None,
+            broken_links,
+            sign: None,
+        };
         let faults = vec![Fault { host: self.host(evicted), cause: Cause::Unreachable, evidence }];
         let membership = Membership {
             participants: self.run_state.participants().clone(),

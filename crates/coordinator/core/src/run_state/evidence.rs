@@ -195,6 +195,9 @@ pub enum Evidence {
         peer_slot: Option<Slot>,
         /// How many broken links the blamed host was an end of.
         broken_links: u32,
+        /// What has shown that. Earlier releases did not log it.
+        #[serde(default)]
+        sign: Option<LinkSign>,
     },
     /// The trainer's own gradient reduction failed again after it had been redone.
     GaveUp {
@@ -244,6 +247,33 @@ pub enum Evidence {
     },
 }
 
+/// How a broken link has shown, and how common that was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkSign {
+    /// For how long a ping between the two hosts had had no answer. If none, their trainers tested the path.
+    pub unanswered_for: Option<Duration>,
+    /// Whether the round was loading a stored sum.
+    pub is_in_replay: bool,
+    /// How many links of other hosts looked broken too. Many mean that the network was at fault.
+    pub other_links: u32,
+}
+
+impl fmt::Display for LinkSign {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.unanswered_for {
+            Some(time) => write!(out, "a ping had no answer for {}", Seconds(time))?,
+            None => write!(out, "a test of the trainers' path failed")?,
+        }
+        if self.is_in_replay {
+            write!(out, " in a replay")?;
+        }
+        match self.other_links {
+            0 => Ok(()),
+            count => write!(out, "; links of other hosts that looked broken: {count}"),
+        }
+    }
+}
+
 impl Evidence {
     /// Says why the host was blamed, as in "in update for 4.2 s, limit 1.1 s, its peers took 0.3
     /// s".
@@ -290,11 +320,12 @@ impl Evidence {
                     "slow in {phase}: it delayed {steps} steps by {cost}, and a swap costs {price}; {remedy}"
                 )
             }
-            Self::BrokenLink { peer_slot, broken_links, .. } => {
+            Self::BrokenLink { peer_slot, broken_links, sign, .. } => {
+                let sign = sign.map(|it| format!(": {it}")).unwrap_or_default();
                 let peer = peer_slot.map_or("a peer".into(), |slot| slot.to_string());
                 match broken_links.saturating_sub(1) {
-                    0 => format!("its link to {peer} was broken"),
-                    more => format!("its links to {peer} and {more} more were broken"),
+                    0 => format!("its link to {peer} was broken{sign}"),
+                    more => format!("its links to {peer} and {more} more were broken{sign}"),
                 }
             }
             Self::Recomputed {

@@ -176,7 +176,7 @@ impl Host {
                 Some(lane) => self.view.set_lane(lane),
                 None => self.control.restart_session(),
             },
-            Notice::UnassignedSources(sources) => self.view.outside_sources = sources,
+            Notice::StateSources(sources) => self.view.outside_sources = sources,
             Notice::Relay(relay) => self.control.assign_relay(relay),
             Notice::Rendezvous { group_version: version } => self.rendezvous.on_called(version),
             Notice::Resync { group_version } => self.transfers.on_declined(group_version),
@@ -200,7 +200,7 @@ impl Host {
                 self.lifecycle.final_state = final_state;
                 self.lifecycle.finish(ending);
             }
-            Notice::SumSources(sources) => self.stored_sums.loader.set_sources(&self.view, sources),
+            Notice::SumSources(sources) => self.stored_sums.loader.set_sources(sources),
             Notice::SumKeeper(keeper) => self.stored_sums.sender.named_keeper = keeper,
             Notice::SumSettled(step) => {
                 self.stored_sums.script_wait.on_settled(step, &mut self.out)
@@ -411,7 +411,13 @@ impl Host {
             PeerMessage::StoredBlock { file, block, checksum } => {
                 self.activity.on_data_received(now);
                 let block = StoredBlock { block, checksum, bytes: payload };
-                self.stored_sums.loader.on_block(now, from, file, block);
+                self.stored_sums.on_block(now, from, (file, block), out);
+            }
+            PeerMessage::WantRelayedBlocks { file, blocks } => {
+                self.stored_sums.relay((peer, file, blocks), out)
+            }
+            PeerMessage::StoredBlocksLater(files) => {
+                self.stored_sums.loader.on_promised(now, from, &files)
             }
             PeerMessage::NoStoredBlocks(file) => self.stored_sums.loader.on_refused(from, file),
             PeerMessage::KeepStripe { file, block_count, block_bytes_max, checkpoint_bytes } => {
@@ -583,9 +589,9 @@ impl Host {
                 self.step.on_source_down(group, purpose)
             }
             (Job::Gather(..), Done::Gathered(sum)) => {
-                self.stored_sums.loader.on_gathered(view, Some(sum))
+                self.stored_sums.loader.on_gathered(Some(sum))
             }
-            (Job::Gather(..), _) => self.stored_sums.loader.on_gathered(view, None),
+            (Job::Gather(..), _) => self.stored_sums.loader.on_gathered(None),
             (Job::Exchange(..), Done::Exchanged(reduced)) => self.step.on_exchanged(Ok(reduced)),
             (Job::Exchange(..), Done::Overflowed) => {
                 self.reporter.raise(view, TroubleKind::Overflow)
@@ -616,8 +622,14 @@ impl Host {
         self.control.on_heartbeat(now, &last_seen, out);
         self.slice.expire(now, timeout);
         self.late_ranks.expire(now, timeout);
-        self.stored_sums.loader.expire(now, timeout);
-        let awaited = self.step.check_exchange(now, view, timeout, out);
+        self.stored_sums.on_heartbeat(now, timeout, out);
+        let mut awaited = self.step.check_exchange(now, view, timeout, out);
+        if self.step.stage() == Some(Stage::Reducing) {
+            awaited.extend(self.stored_sums.loader.suspects(view));
+            if self.stored_sums.loader.awaits_relay() {
+                self.activity.on_data_received(now);
+            }
+        }
         let watched = awaited.iter().copied().chain(neighbours(view, &activity, timeout));
         self.pings.watch(now, timeout, watched, out);
         if self.step.stage().is_some() {

@@ -9,7 +9,7 @@ use super::{
     Discard, Memory, ReceivedChunk, ShardLocations, Slice, State, checkpoint::Load,
     guesses::blocks_of_next_sum, resync::Resync, sums::Sums,
 };
-use crate::{io::Effect, view::ClusterView};
+use crate::{io::Effect, trees::state_sources, view::ClusterView};
 
 impl Slice {
     /// Starts a load or a resync if the state is empty, and sends the requests that are due.
@@ -52,7 +52,7 @@ impl Slice {
         if let State::Resyncing(resync) = state {
             resync.skip_to(at.step);
             if resync.is_due(now) && !view.is_spare() {
-                resync.request(now, at, &view.recovery_sources(), out);
+                resync.request(now, at, &state_sources(view), out);
             }
         }
         let layout = *layout;

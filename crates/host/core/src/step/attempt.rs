@@ -47,8 +47,8 @@ enum TrainerExchange {
 
 #[derive(Debug)]
 struct Load {
-    /// When the host came to have the state that the sum is for.
-    ready_at: Option<Now>,
+    /// Whether the host has the state that the sum is for.
+    is_ready: bool,
     sum: Option<Vec<Bytes>>,
 }
 
@@ -92,7 +92,7 @@ impl Attempt {
         let hosts = Participants::new(view, slot.group)?;
         let blocks = view.blocks(layout, slot.rank, hosts.count())?;
         let exchange = if round.sum.is_load() {
-            Exchange::Stored(blocks, Load { ready_at: None, sum: None })
+            Exchange::Stored(blocks, Load { is_ready: false, sum: None })
         } else if let Some(exchange) = in_host {
             Exchange::InHost(exchange.begin(round, &hosts, blocks))
         } else {
@@ -116,7 +116,7 @@ impl Attempt {
             Exchange::ByTrainer(_, TrainerExchange::NotStarted) => Stage::Computing,
             Exchange::ByTrainer(_, TrainerExchange::Done(_)) => Stage::Reduced,
             Exchange::ByTrainer(..) => Stage::Reducing,
-            Exchange::Stored(_, Load { ready_at: None, .. }) => Stage::Computing,
+            Exchange::Stored(_, Load { is_ready: false, .. }) => Stage::Computing,
             Exchange::Stored(_, Load { sum: None, .. }) => Stage::Reducing,
             Exchange::Stored(..) => Stage::Reduced,
         }
@@ -199,7 +199,7 @@ impl Attempt {
     pub fn send(&mut self, now: Now, gradients: Vec<(GroupId, Bytes)>, out: &mut Vec<Effect>) {
         match &mut self.exchange {
             Exchange::InHost(all_reduce) => all_reduce.start(now, &self.hosts, gradients, out),
-            Exchange::Stored(_, load) => load.ready_at = Some(now),
+            Exchange::Stored(_, load) => load.is_ready = true,
             Exchange::ByTrainer(..) => {}
         }
     }
@@ -265,15 +265,12 @@ impl Attempt {
                 all_reduce.resend(hosts, out);
                 !all_reduce.is_complete() && now >= sent_at + timeout / 3
             }
-            // A host that is cut off from its lane must be evicted, or the sum would be given up.
-            Exchange::Stored(_, Load { ready_at, sum }) => {
-                sum.is_none() && ready_at.is_some_and(|at| now > at + timeout)
-            }
             Exchange::ByTrainer(_, TrainerExchange::Running { since }) => now > *since + timeout,
             Exchange::ByTrainer(_, TrainerExchange::Failed { unreachable }) => {
                 unreachable.is_empty()
             }
-            Exchange::ByTrainer(..) => false,
+            // The loader knows whom a stored sum waits for.
+            Exchange::ByTrainer(..) | Exchange::Stored(..) => false,
         };
         if !is_late {
             return Vec::new();

@@ -1,17 +1,17 @@
-//! Fetches the blocks of one stored sum, each stripe from one holder at a time.
+//! Fetches the blocks of one stored sum, each stripe from one host at a time.
+//!
+//! A host reads a stripe from its own disk if it can, and otherwise asks its *relay*: the neighbour in the
+//! `trees` that is nearer to the stripe's reader. It turns to the other disks only if that fails.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use spareline_protocol::{Incarnation, Now, Peer, StoredBlock, SumFile, SumSource};
+use spareline_protocol::{Incarnation, Now, Peer, PeerMessage, StoredBlock, SumFile, SumSource};
 
-use crate::{blocks::Blocks, view::ClusterView};
+use crate::{blocks::Blocks, trees::Trees, view::ClusterView};
 
 /// The most blocks that one holder owes this host of one stripe at a time.
 pub const WINDOW_BLOCKS: usize = 32;
-
-/// A file, the size of its largest block, and the blocks that are wanted from it.
-pub type Request = (SumFile, u32, Vec<u32>);
 
 /// Whom a download may ask.
 #[derive(Debug, Default)]
@@ -20,6 +20,9 @@ pub struct Holders {
     pub sources: Vec<SumSource>,
     /// Holders that have let a request time out in this replay. Others are asked first.
     pub slow: BTreeSet<Incarnation>,
+    pub trees: Trees,
+    /// Relays that have let a request time out. They are passed over until they are heard again.
+    pub silent: BTreeSet<Incarnation>,
 }
 
 impl Holders {
@@ -32,12 +35,26 @@ impl Holders {
         holders
     }
 
-    /// The participant that reads this stripe for a gather: one that has it on its own disk, if any has.
-    fn reader(&self, file: SumFile, participants: &[Peer]) -> Option<Peer> {
+    /// The participant that reads this stripe for the others: one that has it on its own disk, if any has.
+    fn reader(&self, file: SumFile) -> Option<Peer> {
         let (mut holders, turn) = (self.of(file, 0), file.stripe.index as usize);
+        let participants = &self.trees.hosts;
         holders.retain(|it| participants.contains(it));
         let choices = if holders.is_empty() { participants } else { &holders };
         choices.get(turn.checked_rem(choices.len())?).copied()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Supplier {
+    Holder(Peer),
+    Relay(Peer),
+}
+
+impl Supplier {
+    fn peer(self) -> Peer {
+        let (Self::Holder(peer) | Self::Relay(peer)) = self;
+        peer
     }
 }
 
@@ -45,12 +62,15 @@ impl Holders {
 struct Stripe {
     /// The blocks that nobody has been asked for, in descending order.
     unrequested: Vec<u32>,
-    /// The holder that is being asked, and when it was last heard.
-    holder: Option<(Peer, Now)>,
-    /// The blocks that this holder owes.
+    relay: Option<Peer>,
+    /// Who is being asked, and when that host was last heard.
+    asked: Option<(Supplier, Now)>,
+    /// The blocks that it owes.
     requested: BTreeSet<u32>,
-    /// The holders that have failed since the host last started over with this stripe.
-    failed: BTreeSet<Incarnation>,
+    /// Whether those are asked for again, so that the wait for them goes on.
+    is_redialling: bool,
+    /// Those that have failed since the host last started over with this stripe.
+    failed: Vec<Supplier>,
     /// Whether every holder had failed at the last look.
     is_unreadable: bool,
     /// Whether another participant reads it for a gather.
@@ -58,9 +78,32 @@ struct Stripe {
 }
 
 impl Stripe {
-    fn give_up_holder(&mut self) {
-        self.failed.extend(self.holder.take().map(|(peer, _)| peer.incarnation));
+    fn give_up_supplier(&mut self) {
+        self.failed.extend(self.asked.take().map(|(supplier, _)| supplier));
         self.unrequested.extend(std::mem::take(&mut self.requested).into_iter().rev());
+    }
+
+    fn awaits_relay(&self) -> bool {
+        matches!(self.asked, Some((Supplier::Relay(_), _))) && !self.requested.is_empty()
+    }
+
+    fn is_asking(&self, host: Incarnation) -> bool {
+        self.asked.is_some_and(|(supplier, _)| supplier.peer().incarnation == host)
+    }
+
+    /// The best that has not failed. Nobody is asked for a file that the leader knows to be missing.
+    fn next_supplier(
+        &self,
+        file: SumFile,
+        view: &ClusterView,
+        holders: &Holders,
+    ) -> Option<Supplier> {
+        let mut disks = holders.of(file, view.slot().map_or(0, |slot| slot.group.index()));
+        disks.sort_by_key(|it| (*it != view.me(), holders.slow.contains(&it.incarnation)));
+        let (own, others) = disks.split_at(usize::from(*disks.first()? == view.me()));
+        let [own, others] = [own, others].map(|it| it.iter().copied().map(Supplier::Holder));
+        let relay = self.relay.filter(|it| !holders.silent.contains(&it.incarnation));
+        own.chain(relay.map(Supplier::Relay)).chain(others).find(|it| !self.failed.contains(it))
     }
 }
 
@@ -97,7 +140,7 @@ impl Download {
         self.blocks = vec![None; self.layout.count()];
         self.missing = self.blocks.len();
         for (file, stripe) in &mut self.stripes {
-            stripe.give_up_holder();
+            stripe.give_up_supplier();
             let blocks = (file.stripe.index..self.missing as u32).step_by(file.stripe.of as usize);
             stripe.unrequested = blocks.rev().collect();
         }
@@ -110,24 +153,51 @@ impl Download {
     /// The answers to open requests will be dropped.
     pub fn interrupt(&mut self) {
         for stripe in self.stripes.values_mut() {
-            stripe.give_up_holder();
+            stripe.give_up_supplier();
             stripe.failed.clear();
         }
     }
 
     /// The whole sum, if all blocks are here and add up to this checksum.
-    pub fn take_sum(&mut self, logged: u32) -> Option<Vec<Bytes>> {
+    pub fn sum(&self, logged: u32) -> Option<Vec<Bytes>> {
         let checksums = self.blocks.iter().flatten().map(|it| it.checksum);
         let is_whole = self.missing == 0 && checksums.fold(0, u32::wrapping_add) == logged;
-        is_whole.then(|| self.blocks.drain(..).flatten().map(|it| it.bytes).collect())
+        is_whole.then(|| self.blocks.iter().flatten().map(|it| it.bytes.clone()).collect())
     }
 
-    /// Leaves each stripe to the one of these hosts that reads it for a gather. Without any, this host
-    /// fetches all stripes.
-    pub fn share_among(&mut self, participants: &[Peer], me: Peer, holders: &Holders) {
+    pub fn block(&self, number: u32) -> Option<&StoredBlock> {
+        self.blocks.get(number as usize)?.as_ref()
+    }
+
+    /// Whether this file is a part of the sum, and whether anybody is left to ask for it.
+    pub fn is_readable(&self, file: SumFile) -> Option<bool> {
+        self.stripes.get(&file).map(|it| !it.is_unreadable)
+    }
+
+    /// Finds each stripe's relay. For a gather, a stripe that has one is left to its reader.
+    pub fn route(&mut self, holders: &Holders, is_gathered: bool) {
         for (&file, stripe) in &mut self.stripes {
-            stripe.is_left_to_peer = holders.reader(file, participants).is_some_and(|it| it != me);
+            let relay = holders.reader(file).and_then(|it| holders.trees.relay(file, it));
+            // Two hosts that kept their relays of different trees could wait for each other.
+            if matches!(stripe.asked, Some((Supplier::Relay(it), _)) if Some(it) != relay) {
+                stripe.give_up_supplier();
+                stripe.failed.pop();
+            }
+            (stripe.relay, stripe.is_left_to_peer) = (relay, is_gathered && relay.is_some());
         }
+    }
+
+    pub fn awaits_relay(&self) -> bool {
+        self.stripes.values().any(Stripe::awaits_relay)
+    }
+
+    /// The holders that have let a request time out, and have a stripe which is still incomplete.
+    pub fn silent_holders(&self, holders: &Holders) -> Vec<Peer> {
+        let is_open = |it: &Stripe| !(it.unrequested.is_empty() && it.requested.is_empty());
+        let has_failed = |it: &Stripe| it.is_unreadable || !it.failed.is_empty();
+        let files = self.stripes.iter().filter(|(_, it)| is_open(it) && has_failed(it));
+        let all = files.flat_map(|(&file, _)| holders.of(file, 0));
+        all.filter(|it| holders.slow.contains(&it.incarnation)).collect()
     }
 
     /// Whether this host's share of a gather is here, or lacks only stripes whose holders have failed.
@@ -139,7 +209,7 @@ impl Download {
     /// Whether the leader has named no holder of some stripe that this host is to fetch.
     pub fn lacks_holder(&self, holders: &Holders) -> bool {
         let is_open =
-            |it: &Stripe| !it.is_left_to_peer && !it.unrequested.is_empty() && it.holder.is_none();
+            |it: &Stripe| !it.is_left_to_peer && !it.unrequested.is_empty() && it.asked.is_none();
         self.stripes.iter().any(|(&file, it)| is_open(it) && holders.of(file, 0).is_empty())
     }
 
@@ -168,7 +238,7 @@ impl Download {
         view: &ClusterView,
         holders: &Holders,
         bytes_max: usize,
-        requests: &mut Vec<(Peer, Request)>,
+        requests: &mut Vec<(Peer, PeerMessage)>,
     ) -> bool {
         let is_due = |it: &Stripe| {
             !it.is_left_to_peer
@@ -178,8 +248,7 @@ impl Download {
         if now < self.retry_at || !self.stripes.values().any(is_due) {
             return false;
         }
-        let (turn, block_bytes) =
-            (view.slot().map_or(0, |slot| slot.group.index()), self.block_bytes_max);
+        let block_bytes = self.block_bytes_max;
         let unrequested: usize = self.stripes.values().map(|it| it.unrequested.len()).sum();
         let mut room =
             (bytes_max / block_bytes.max(1)).saturating_sub(self.blocks.len() - unrequested);
@@ -188,29 +257,31 @@ impl Download {
             if room == 0 {
                 break;
             }
-            if stripe.holder.is_none() {
-                let mut choices = holders.of(file, turn);
-                choices.retain(|peer| !stripe.failed.contains(&peer.incarnation));
-                choices
-                    .sort_by_key(|it| (*it != view.me(), holders.slow.contains(&it.incarnation)));
-                stripe.holder = choices.first().map(|&peer| (peer, now));
+            if stripe.asked.is_none() {
+                stripe.asked = stripe.next_supplier(file, view, holders).map(|it| (it, now));
             }
-            stripe.is_unreadable = stripe.holder.is_none() && !stripe.failed.is_empty();
-            let Some((holder, heard_at)) = &mut stripe.holder else {
+            stripe.is_unreadable = stripe.asked.is_none() && !stripe.failed.is_empty();
+            let Some((supplier, heard_at)) = &mut stripe.asked else {
                 // If the leader has named no holder at all, it knows that the file is missing.
                 is_unreadable |= stripe.is_unreadable;
                 stripe.failed.clear();
                 continue;
             };
-            if stripe.requested.is_empty() {
+            if !std::mem::take(&mut stripe.is_redialling) && stripe.requested.is_empty() {
                 *heard_at = now;
             }
             let count = room.min(WINDOW_BLOCKS - stripe.requested.len());
-            let wanted =
+            let blocks =
                 Vec::from_iter(std::iter::from_fn(|| stripe.unrequested.pop()).take(count));
-            room -= wanted.len();
-            stripe.requested.extend(&wanted);
-            requests.push((*holder, (file, block_bytes as u32, wanted)));
+            room -= blocks.len();
+            stripe.requested.extend(&blocks);
+            let block_bytes_max = block_bytes as u32;
+            requests.push(match *supplier {
+                Supplier::Holder(it) => {
+                    (it, PeerMessage::WantStoredBlocks { file, block_bytes_max, blocks })
+                }
+                Supplier::Relay(it) => (it, PeerMessage::WantRelayedBlocks { file, blocks }),
+            });
         }
         is_unreadable
     }
@@ -235,28 +306,44 @@ impl Download {
         self.missing -= 1;
     }
 
-    /// A holder answers in order, so any data from it shows that it is at work on all of its stripes.
-    pub fn on_heard(&mut self, now: Now, from: Incarnation) {
-        let holders = self.stripes.values_mut().filter_map(|stripe| stripe.holder.as_mut());
-        holders.filter(|(peer, _)| peer.incarnation == from).for_each(|(_, at)| *at = now);
+    /// A host answers in order, so any data from it shows that it is at work on all of its stripes. Without
+    /// data it names the files, since the request for another may have been lost.
+    pub fn on_heard(&mut self, now: Now, from: Incarnation, files: Option<&[SumFile]>) {
+        for (file, stripe) in self.stripes.iter_mut().filter(|(_, it)| it.is_asking(from)) {
+            if files.is_none_or(|it| it.binary_search(file).is_ok()) {
+                stripe.asked.iter_mut().for_each(|(_, at)| *at = now);
+            }
+        }
     }
 
     pub fn on_refused(&mut self, from: Incarnation, file: SumFile) {
-        let is_asked = |it: &&mut Stripe| it.holder.is_some_and(|it| it.0.incarnation == from);
-        self.stripes.get_mut(&file).filter(is_asked).into_iter().for_each(Stripe::give_up_holder);
+        let stripe = self.stripes.get_mut(&file).filter(|it| it.is_asking(from));
+        stripe.into_iter().for_each(Stripe::give_up_supplier);
     }
 
-    /// Gives up on the holders that owe blocks and are lost, given when each was last heard. They go
-    /// into `slow`.
+    /// A dial may time out while many begin at once, so a relay is asked again.
+    pub fn on_connection_lost(&mut self, peer: Incarnation) {
+        for stripe in self.stripes.values_mut().filter(|it| it.is_asking(peer) && it.awaits_relay())
+        {
+            stripe.unrequested.extend(std::mem::take(&mut stripe.requested).into_iter().rev());
+            stripe.is_redialling = true;
+        }
+    }
+
+    /// Gives up on the hosts that owe blocks and are lost, given when each was last heard and whether it
+    /// is a relay.
     pub fn give_up(
         &mut self,
-        is_lost: impl Fn(Incarnation, Now) -> bool,
-        slow: &mut BTreeSet<Incarnation>,
+        is_lost: impl Fn(Incarnation, Now, bool) -> bool,
+        holders: &mut Holders,
     ) {
         for stripe in self.stripes.values_mut().filter(|it| !it.requested.is_empty()) {
-            if let Some((peer, _)) = stripe.holder.filter(|(it, at)| is_lost(it.incarnation, *at)) {
-                slow.insert(peer.incarnation);
-                stripe.give_up_holder();
+            let Some((supplier, heard_at)) = stripe.asked else { continue };
+            let (host, is_relay) =
+                (supplier.peer().incarnation, matches!(supplier, Supplier::Relay(_)));
+            if is_lost(host, heard_at, is_relay) {
+                if is_relay { &mut holders.silent } else { &mut holders.slow }.insert(host);
+                stripe.give_up_supplier();
             }
         }
     }

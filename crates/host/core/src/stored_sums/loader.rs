@@ -1,11 +1,11 @@
-//! Gets the stored sum of a replayed step from the hosts that have its stripes.
+//! Gets the stored sum of a replayed step from the hosts that have its stripes, or that pass those on.
 //!
 //! Each holder checks the blocks that it reads against their checksums. The loader then checks that
 //! those add up to the checksum in the log, so a file of any other round is never applied.
 //!
 //! If the trainer has a faster network than the host, each participant fetches only a share, usually from its
 //! own disk, and the trainers *gather* the shares. That is tried once in each generation. If it does not give the
-//! logged checksum, every participant fetches the rest of that sum by itself.
+//! logged checksum, the rest of that sum comes over the hosts' own connections.
 //!
 //! The sums of later steps are fetched ahead, and small ones are gathered ahead too. The host's vote says how
 //! many it has, and the commit may then replay those steps as well.
@@ -14,13 +14,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Generation, Incarnation, Now, Peer, Rank, RestoreId, Step, StoredBlock, StoredSum, SumFile,
-    SumHandling, SumReport, SumSource,
+    Generation, Incarnation, Now, Peer, PeerMessage, Rank, RestoreId, Step, StoredBlock, StoredSum,
+    SumFile, SumHandling, SumReport, SumSource, Timeouts,
 };
 
-use super::download::{Download, Holders, Request};
+use super::download::{Download, Holders};
 use crate::{
     task::{Layout, SumShare},
+    trees::Trees,
     view::ClusterView,
 };
 
@@ -73,24 +74,25 @@ pub struct Loader {
     /// bits, the load goes on from here, or a slow holder would never get to the end.
     interrupted: Option<Load>,
     generation: Generation,
-    /// The participants of a round whose trainers gather. Otherwise it is empty.
-    gatherers: Vec<Peer>,
+    /// Whether the trainers gather in this round.
+    has_gather: bool,
 }
 
 impl Loader {
-    pub fn set_sources(&mut self, view: &ClusterView, sources: Vec<SumSource>) {
+    pub fn set_sources(&mut self, sources: Vec<SumSource>) {
         self.holders.sources = sources;
-        self.share_out(view);
+        self.route();
     }
 
     /// `layout` is given if the host takes part in the round.
     pub(super) fn begin_round(&mut self, view: &ClusterView, layout: Option<&Layout>) {
         let (round, mut begun) = (&view.round, std::mem::take(&mut self.loads));
         begun.extend(self.interrupted.take());
-        (self.generation, self.gatherers) = (round.generation, Vec::new());
+        (self.generation, self.has_gather) = (round.generation, false);
         let (SumHandling::Load(first), Some(layout), Some(slot)) =
             (&round.sum, layout, view.active_slot())
         else {
+            self.holders.silent.clear();
             let is_of_round = |it: &Load| (it.id.0, it.id.1) == (round.restore, round.step);
             self.interrupted = begun.into_iter().find(is_of_round);
             return self.interrupted.iter_mut().for_each(|it| it.download.interrupt());
@@ -109,18 +111,48 @@ impl Loader {
         }
         // A round with checks has passes, for which nobody should wait inside a collective.
         let has_gather = round.checks.is_empty() && !view.has_one_participant();
-        if self.has_own_exchange && layout.wants_transfer && has_gather {
-            self.gatherers = view.participants().collect();
-        }
-        self.share_out(view);
+        self.has_gather = self.has_own_exchange && layout.wants_transfer && has_gather;
+        self.holders.trees = Trees::among(view, round.participants.iter());
+        self.route();
     }
 
-    fn share_out(&mut self, view: &ClusterView) {
+    fn route(&mut self) {
         for load in &mut self.loads {
             let is_over = load.gathered_in == Some(self.generation);
-            let gatherers = if is_over { &[] } else { &self.gatherers[..] };
-            load.download.share_among(gatherers, view.me(), &self.holders);
+            load.download.route(&self.holders, self.has_gather && !is_over);
         }
+    }
+
+    fn load_of(&self, file: SumFile) -> Option<&Load> {
+        self.loads.iter().find(|it| it.download.is_readable(file).is_some())
+    }
+
+    pub(super) fn download_of(&self, file: SumFile) -> Option<&Download> {
+        self.load_of(file).map(|it| &it.download)
+    }
+
+    /// Whether further blocks of this file may come soon, or `None` if the host is not loading it.
+    pub(super) fn expects(&self, file: SumFile) -> Option<bool> {
+        let Load { download, sum, .. } = self.load_of(file)?;
+        Some(sum.is_none() && download.retry_at != Duration::MAX && download.is_readable(file)?)
+    }
+
+    /// Whether the round's sum waits for a relay. That is no stall, since the wait has a limit of its own.
+    pub fn awaits_relay(&self) -> bool {
+        self.loads.first().is_some_and(|it| it.sum.is_none() && it.download.awaits_relay())
+    }
+
+    /// Whom to ping, once a holder of the round's sum has not answered. A host that is cut off from its lane
+    /// must be evicted, or the sum would be given up. Only peers that it has dealt with count, because the
+    /// first packet to any other may take seconds.
+    pub fn suspects(&self, view: &ClusterView) -> Vec<Peer> {
+        let open = self.loads.first().filter(|it| it.sum.is_none());
+        let mut peers = open.map_or(Vec::new(), |it| it.download.silent_holders(&self.holders));
+        peers.retain(|&it| it != view.me());
+        if !peers.is_empty() {
+            peers.extend(self.holders.trees.neighbours());
+        }
+        peers
     }
 
     fn downloads(&mut self) -> impl Iterator<Item = &mut Download> {
@@ -129,7 +161,7 @@ impl Loader {
 
     /// The place of the sum that the trainers gather next. All of a round's gathers come before its votes.
     fn next_gather(&self) -> Option<usize> {
-        let count = if self.gatherers.is_empty() { 0 } else { self.whole_count };
+        let count = if self.has_gather { self.whole_count } else { 0 };
         self.loads.iter().take(count).position(|it| it.gathered_in != Some(self.generation))
     }
 
@@ -164,12 +196,12 @@ impl Loader {
     }
 
     /// That gather has given a sum with the logged checksum, or has not.
-    pub fn on_gathered(&mut self, view: &ClusterView, sum: Option<Bytes>) {
+    pub fn on_gathered(&mut self, sum: Option<Bytes>) {
         let Some(load) = self.next_gather().map(|nth| &mut self.loads[nth]) else { return };
         load.gathered_in = Some(self.generation);
         match sum {
             Some(sum) => load.sum = Some(load.download.layout.cut(&sum)),
-            None => self.share_out(view),
+            None => self.route(),
         }
     }
 
@@ -179,10 +211,10 @@ impl Loader {
         now: Now,
         view: &ClusterView,
         reports: &mut Vec<SumReport>,
-    ) -> Vec<(Peer, Request)> {
+    ) -> Vec<(Peer, PeerMessage)> {
         for load in self.loads.iter_mut().filter(|it| it.sum.is_none() && it.download.missing == 0)
         {
-            load.sum = load.download.take_sum(load.logged_checksum);
+            load.sum = load.download.sum(load.logged_checksum);
         }
         let (mut requests, holders) = (Vec::new(), &self.holders);
         let Some(Load { download, sum, .. }) = self.loads.first_mut() else { return requests };
@@ -204,7 +236,12 @@ impl Loader {
     }
 
     /// Two sums on their way keep a link busy. More would only make all else queue behind them.
-    fn request_ahead(&mut self, now: Now, view: &ClusterView, requests: &mut Vec<(Peer, Request)>) {
+    fn request_ahead(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        requests: &mut Vec<(Peer, PeerMessage)>,
+    ) {
         let (holders, mut is_one_coming) = (&self.holders, false);
         for (nth, load) in self.loads.iter_mut().enumerate().filter(|(_, it)| !it.has_share()) {
             if nth > 0 {
@@ -225,13 +262,26 @@ impl Loader {
         }
     }
 
-    pub fn on_block(&mut self, now: Now, from: Incarnation, file: SumFile, block: StoredBlock) {
+    pub(super) fn on_block(
+        &mut self,
+        now: Now,
+        from: Incarnation,
+        file: SumFile,
+        block: StoredBlock,
+    ) {
+        self.holders.silent.remove(&from);
         self.on_heard(now, from);
         self.downloads().for_each(|it| it.on_block(from, file, &block));
     }
 
     pub fn on_heard(&mut self, now: Now, from: Incarnation) {
-        self.downloads().for_each(|it| it.on_heard(now, from));
+        self.downloads().for_each(|it| it.on_heard(now, from, None));
+    }
+
+    /// A relay is still waiting for these files, which are in ascending order.
+    pub fn on_promised(&mut self, now: Now, from: Incarnation, files: &[SumFile]) {
+        self.holders.silent.remove(&from);
+        self.downloads().for_each(|it| it.on_heard(now, from, Some(files)));
     }
 
     pub fn on_refused(&mut self, from: Incarnation, file: SumFile) {
@@ -239,22 +289,23 @@ impl Loader {
     }
 
     pub fn on_connection_lost(&mut self, peer: Incarnation) {
-        self.give_up(|holder, _| holder == peer);
+        self.downloads().for_each(|it| it.on_connection_lost(peer));
+        self.give_up(|host, _, _| host == peer);
     }
 
-    /// Gives up on the holders that have been silent for `timeout`.
-    pub fn expire(&mut self, now: Now, timeout: Duration) {
-        self.give_up(|_, heard_at| now > heard_at + timeout);
+    /// Gives up on the holders that have been silent for `timeout`. A relay also gets the time for two
+    /// dials, because all hosts first dial theirs at the same moment. The leader evicts one that is gone.
+    pub(super) fn expire(&mut self, now: Now, timeout: Duration) {
+        let limit = |is_relay| timeout + Timeouts::CHUNK_REPLY * 2 * u32::from(is_relay);
+        self.give_up(|_, heard_at, is_relay| now > heard_at + limit(is_relay));
     }
 
-    fn give_up(&mut self, is_lost: impl Fn(Incarnation, Now) -> bool) {
-        if self.loads.is_empty() {
-            return;
+    fn give_up(&mut self, is_lost: impl Fn(Incarnation, Now, bool) -> bool) {
+        for load in self.loads.iter_mut().filter(|it| it.sum.is_none()) {
+            load.download.give_up(&is_lost, &mut self.holders);
         }
-        let mut slow = std::mem::take(&mut self.holders.slow);
-        self.downloads().for_each(|it| it.give_up(&is_lost, &mut slow));
-        slow.retain(|&slow| self.holders.sources.iter().any(|it| it.holder.incarnation == slow));
-        self.holders.slow = slow;
+        let Holders { slow, sources, .. } = &mut self.holders;
+        slow.retain(|&slow| sources.iter().any(|it| it.holder.incarnation == slow));
     }
 }
 
@@ -267,15 +318,19 @@ mod tests {
 
     const STUCK: SumReport = SumReport::Unreadable { step: Step(5), has_progressed: false };
 
-    /// A host that replays step 5, whose only block has the checksum 7 and is on hosts 1 and 2.
+    /// A host that replays step 5, whose only block has the checksum 7 and is on hosts 1 and 2. It is alone, and so has no relay.
     fn loading() -> (Loader, ClusterView) {
-        let (mut loader, mut view) = (Loader::default(), view(&[0, 1], 5));
+        loading_among(&[0])
+    }
+
+    fn loading_among(groups: &[u32]) -> (Loader, ClusterView) {
+        let (mut loader, mut view) = (Loader::default(), view(groups, 5));
         let lanes = vec![StoredLane { stripes: 1, checksum: 7 }];
         view.round.sum =
             SumHandling::Load(StoredSum { generation: Generation(1), participants: 2, lanes });
         let spans = vec![SumSpan { first: sum_file(1), last: Step(9) }];
         let sources = [1, 2].map(|it| SumSource { holder: peer(it), spans: spans.clone() });
-        loader.set_sources(&view, sources.into());
+        loader.set_sources(sources.into());
         loader.begin_round(&view, Some(&layout()));
         (loader, view)
     }
@@ -283,8 +338,17 @@ mod tests {
     fn asked(loader: &mut Loader, view: &ClusterView, now: u64) -> (Vec<Peer>, Vec<SumReport>) {
         let mut reports = Vec::new();
         let requests = loader.requests(ms(now), view, &mut reports);
-        let requests = requests.into_iter().filter(|(_, (file, ..))| file.step == Step(5));
+        let requests = requests.into_iter().filter(|(_, request)| step_of(request) == 5);
         (requests.map(|(holder, _)| holder).collect(), reports)
+    }
+
+    fn step_of(request: &PeerMessage) -> u64 {
+        let (PeerMessage::WantStoredBlocks { file, .. }
+        | PeerMessage::WantRelayedBlocks { file, .. }) = request
+        else {
+            panic!("it is a request")
+        };
+        file.step.0
     }
 
     fn send(loader: &mut Loader, from: u64, checksum: u32) {
@@ -301,6 +365,32 @@ mod tests {
         loader.on_refused(peer(2).incarnation, sum_file(5));
         assert_eq!(asked(&mut loader, &view, 1000), (vec![], vec![STUCK]));
         assert_eq!(asked(&mut loader, &view, 2000), (vec![peer(2)], vec![]));
+    }
+
+    #[test]
+    fn a_relay_is_waited_for_while_it_names_the_file_and_nobody_is_pinged_before_a_holder_is_silent()
+     {
+        let (mut loader, view) = loading_among(&[0, 1]);
+        let relayed = PeerMessage::WantRelayedBlocks { file: sum_file(5), blocks: vec![0] };
+        for now in [0, 2500] {
+            assert_eq!(
+                loader.requests(ms(now), &view, &mut Vec::new()),
+                [(peer(1), relayed.clone())]
+            );
+            loader.on_connection_lost(peer(1).incarnation);
+        }
+        asked(&mut loader, &view, 2500);
+        for (now, step, is_awaited) in [(9000, 5, true), (18_000, 6, false)] {
+            loader.on_promised(ms(now), peer(1).incarnation, &[sum_file(step)]);
+            loader.expire(ms(now), TIMEOUT);
+            assert_eq!(loader.awaits_relay(), is_awaited);
+        }
+        assert_eq!(
+            (asked(&mut loader, &view, 18_000).0, loader.suspects(&view)),
+            (vec![peer(1)], vec![])
+        );
+        loader.expire(ms(19_000), TIMEOUT);
+        assert!(loader.suspects(&view).contains(&peer(1)));
     }
 
     #[test]
@@ -354,7 +444,7 @@ mod tests {
 
     /// The round also lists steps 6 to 10, each with the checksum 8. Nobody has step 10.
     fn loading_ahead(layout: &Layout) -> (Loader, ClusterView) {
-        let (mut loader, mut view) = loading();
+        let (mut loader, mut view) = loading_among(&[0, 1]);
         let lanes = vec![StoredLane { stripes: 1, checksum: 8 }];
         view.round.later_sums =
             vec![StoredSum { generation: Generation(1), participants: 2, lanes }; 5];
@@ -368,7 +458,7 @@ mod tests {
         let (mut loader, view) = loading_ahead(&layout());
         let asked = |loader: &mut Loader| {
             let requests = loader.requests(ms(0), &view, &mut Vec::new());
-            Vec::from_iter(requests.iter().map(|it| it.1.0.step.0))
+            Vec::from_iter(requests.iter().map(|it| step_of(&it.1)))
         };
         assert_eq!(asked(&mut loader), [5, 6]);
         for (step, checksum, next, later_sums) in [(6, 8, 7, 1), (7, 9, 8, 1), (8, 8, 9, 1)] {
@@ -386,7 +476,7 @@ mod tests {
         for step in 5..=10 {
             assert_eq!(loader.sum(), None);
             assert_eq!(loader.share().unwrap().file, sum_file(step));
-            loader.on_gathered(&view, (step < 10).then(|| float(1.0)));
+            loader.on_gathered((step < 10).then(|| float(1.0)));
         }
         assert_eq!((loader.sum().is_some(), loader.later_sums()), (true, 4));
 
@@ -398,7 +488,7 @@ mod tests {
 
     #[test]
     fn a_host_fetches_what_a_gather_has_not_brought_and_joins_the_gather_of_each_generation() {
-        let (mut loader, mut view) = loading();
+        let (mut loader, mut view) = loading_among(&[0, 1]);
         let layout = Layout { wants_transfer: true, ..layout() };
         let begin = |loader: &mut Loader, view: &ClusterView| {
             loader.has_own_exchange = true;
@@ -406,12 +496,12 @@ mod tests {
         };
         let spans = vec![SumSpan { first: sum_file(1), last: Step(9) }];
         let other = view.participants().find(|&it| it != view.me()).unwrap();
-        loader.set_sources(&view, vec![SumSource { holder: other, spans }]);
+        loader.set_sources(vec![SumSource { holder: other, spans }]);
         loader.loads.clear();
         begin(&mut loader, &view);
         assert_eq!(asked(&mut loader, &view, 0).0, []);
         assert_eq!(loader.share().unwrap().blocks, []);
-        loader.on_gathered(&view, None);
+        loader.on_gathered(None);
         assert_eq!(asked(&mut loader, &view, 0).0, [other]);
         send(&mut loader, other.incarnation.0, 7);
         asked(&mut loader, &view, 0);

@@ -5,7 +5,7 @@
 //! loses its slot keeps the copy until the run moves on, and serves as a recovery source meanwhile.
 
 use std::{
-    cell::{OnceCell, RefCell},
+    cell::{LazyCell, OnceCell, RefCell},
     collections::{BTreeMap, BTreeSet},
     iter,
 };
@@ -96,6 +96,18 @@ impl<'a> Copies<'a> {
     pub fn unassigned_sources(&self, rank: Rank) -> impl Iterator<Item = HostId> {
         let assignments = self.view.run_state.assignments();
         self.lane(rank).take_while(|&host| assignments.host(host).slot().is_none())
+    }
+
+    /// Each live host that needs a copy of this rank, with two that have one. All of those get their turn.
+    pub fn sources_in_turn(&self, rank: Rank) -> Vec<(HostId, [HostId; 2])> {
+        let assignments = self.view.run_state.assignments();
+        let replacements = assignments.replacements().iter().filter(|(at, _)| at.rank == rank);
+        let hosts = assignments.lane_hosts(rank).chain(replacements.map(|(_, &host)| host));
+        let needy = hosts.filter(|&it| self.view.is_alive(it) && self.view.copy(it).is_none());
+        let sources = LazyCell::new(|| Vec::from_iter(self.lane(rank)));
+        let source = |nth: usize| Some(sources[nth.checked_rem(sources.len())?]);
+        let pair = |(nth, host)| Some((host, [source(2 * nth)?, source(2 * nth + 1)?]));
+        needy.enumerate().map_while(pair).collect()
     }
 }
 

@@ -23,8 +23,17 @@ fn a_fault_is_explained_by_its_evidence() {
         peers_took: Some(took),
         ranks_waiting,
     };
-    let link =
-        |broken_links| Evidence::BrokenLink { peer: HostId(1), peer_slot: None, broken_links };
+    let sign = Some(LinkSign {
+        unanswered_for: Some(Duration::from_secs(2)),
+        is_in_replay: true,
+        other_links: 40,
+    });
+    let link = |broken_links| Evidence::BrokenLink {
+        peer: HostId(1),
+        peer_slot: None,
+        broken_links,
+        sign,
+    };
     for (evidence, expected) in [
         (Evidence::Reported, "its connection closed"),
         (overdue(HostPhase::Idle, 0), "idle for 12.3 s, limit 1.23 s, its peers took 0.125 s"),
@@ -32,6 +41,7 @@ fn a_fault_is_explained_by_its_evidence() {
         (overdue(HostPhase::Update, 1), "1 other rank was blocked"),
         (link(1), "its link to a peer was broken"),
         (link(3), "its links to a peer and 2 more were broken"),
+        (link(1), "no answer for 2 s in a replay; links of other hosts that looked broken: 40"),
         (Evidence::GaveUp { redos: 2 }, "on attempt 3"),
     ] {
         let reason = Fault { host: HostId(0), cause: Cause::Closed, evidence }.reason();

@@ -12,7 +12,7 @@ use spareline_protocol::{Activity, Blocker, HostId, HostPhase, TroubleKind};
 use super::{Severity, Suspicion, busy::is_busy};
 use crate::{
     leader::View,
-    run_state::{Cause, Evidence, FaultRecord, Role},
+    run_state::{Cause, Evidence, FaultRecord, LinkSign, Role},
 };
 
 /// Pairs of hosts, each pair in both orders.
@@ -86,10 +86,20 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
     while let Some((host, peer)) = needed.iter().copied().max_by_key(blame_order) {
         needed.retain(|&(a, b)| ![view.group(a), view.group(b)].contains(&view.group(host)));
         let peer_slot = run_state.assignments().host(peer).slot();
-        let evidence = Evidence::BrokenLink { peer, peer_slot, broken_links: counts[&host] };
+        let sign = Some(LinkSign {
+            unanswered_for: unanswered_for(view, host, peer).max(unanswered_for(view, peer, host)),
+            is_in_replay: run_state.sum_handling().is_load(),
+            other_links: broken_now.values().sum::<u32>() / 2 - broken_now[&host],
+        });
+        let evidence = Evidence::BrokenLink { peer, peer_slot, broken_links: counts[&host], sign };
         let severity = if view.participates(host) { Severity::Blocking } else { Severity::Failed };
         out.push(Suspicion::new(severity, host, Cause::Unreachable, evidence));
     }
+}
+
+fn unanswered_for(view: View, host: HostId, peer: HostId) -> Option<Duration> {
+    let process = view.run_state.assignments().host(peer).peer.incarnation;
+    view.session(host).report.unanswered.iter().find(|it| it.0 == process).map(|it| it.1)
 }
 
 fn count_ends<'a, T: 'a>(links: impl Iterator<Item = &'a (HostId, T)>) -> BTreeMap<HostId, u32> {
@@ -137,8 +147,7 @@ fn broken_links(view: View) -> (HostPairs, HostPairs) {
         {
             // A link that only pings have found mute may come back. A trainer's own test has ended the exchange.
             let may_recover = |peer| {
-                let process = view.run_state.assignments().host(peer).peer.incarnation;
-                unanswered.iter().find(|it| it.0 == process).is_some_and(|&(_, silence)| {
+                unanswered_for(view, host, peer).is_some_and(|silence| {
                     may_come_back(view, peer, silence_of_link(view, peer, silence))
                 })
             };
