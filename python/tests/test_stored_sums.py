@@ -85,6 +85,25 @@ def test_a_replay_gathers_its_sums_and_does_without_that_after_any_fault(cluster
     assert all(len(found) == 1 for found in digests(cluster).values())
 
 
+def test_a_replay_gathers_by_stages_unless_a_worker_has_no_network_for_that(cluster: Cluster):
+    """Gloo connects these four only to their partners, and only when they are told to."""
+    options = "--groups 4 --min-groups 4 --coordinators 1 --checkpoint-every 0"
+    options += " --set global_batch=constant --set groups_per_zone=2"
+    script = Path(__file__).with_name("gather_script.py"), SCRIPT, cluster.out, "--noisy"
+    cluster.launch(options, *script)
+    cluster.train(groups=4, steps=4)
+    for is_agreed in (True, False):
+        cluster.black_out()
+        if not is_agreed:
+            (cluster.out / "abstains").touch()
+        cluster.launch(options, *script)
+        cluster.train(groups=4)
+        assert {bool(it[-1]) for it in lines(cluster.out / "gathers.jsonl")} == {is_agreed}
+        (cluster.out / "gathers.jsonl").unlink()
+    assert not (cluster.out / "aborted").exists() and not cluster.events("fenced", "c0")
+    assert all(len(found) == 1 for found in digests(cluster).values())
+
+
 SWAPPING = """
 import pathlib, sys, time
 import torch, spareline

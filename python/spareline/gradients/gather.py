@@ -1,18 +1,23 @@
 """Puts a replayed step's stored sum together from the shares that the lane's hosts have read.
 
 Each host writes its blocks into a sum of zeros, and an all-reduce of bytes fills in the others'.
-The result counts only with the checksum that the log has. So the hosts need not agree on who brings
-which block, and after any failure each fetches the sum over its own connections.
+That goes by the stages of the exchange, so it needs the same partners, and connects them for the
+first new step. The result counts only with the checksum that the log has. So the hosts need not
+agree on who brings which block, and after a failure they fetch the sum by themselves.
 """
 
 import logging
 import threading
 import time
 
+import torch
+from torch import Tensor
+
 from spareline import timeouts
-from spareline._native import Done, SumShare
+from spareline._native import Done, Roster, SumShare
 from spareline.encoding.tensors import as_memory, overwrite
-from spareline.gradients.lane import Lane
+from spareline.gradients.greetings import Greetings
+from spareline.gradients.lane import Lane, Sparse
 from spareline.gradients.rounds import Host
 from spareline.gradients.stream import record_event, wait_for_device
 from spareline.gradients.sum_buffer import SumBuffer
@@ -27,22 +32,24 @@ _log = logging.getLogger(__name__)
 
 
 class Gather:
-    def __init__(self, lane: Lane, buffer: SumBuffer, host: Host) -> None:
-        self._lane, self._buffer, self._host = lane, buffer, host
+    def __init__(self, lane: Lane, roster: Roster, buffer: SumBuffer, host: Host) -> None:
+        self._lane, self._roster, self._buffer, self._host = lane, roster, buffer, host
         self._moved_at, self._has_ended = time.monotonic(), threading.Event()
 
-    def run(self, share: SumShare) -> Done:
+    def run(self, share: SumShare, greetings: Greetings) -> Done:
         """Answers `Task.Gather`."""
         lane, buffer = self._lane, self._buffer
         watcher = in_background("gather watchdog", self._watch)
         try:
             lane.wait_until_connected()
-            if lane.has_only_all_to_all:  # Every host of the lane finds the same.
+            if not lane.is_gathered_by_all:  # Every host of the lane finds the same.
                 return Done.Failed()
             # The latest update may still be reading the buffer.
             buffer.stream.wait_for(record_event(buffer.device))
             with buffer.stream.as_current():
-                self._all_reduce(share)
+                if self._roster.is_ordered:
+                    greetings.before_exchange(lane, self._roster.allotment)
+                self._put_together(share)
         except PeerLostError as error:
             _log.info("the stored gradient could not be gathered: %s", error)
             lane.abort(str(error))
@@ -56,20 +63,34 @@ class Gather:
         total = buffer.hand_over(is_staged=False)
         return Done.Gathered(total) if share.is_sum(total) else Done.Failed()
 
-    def _all_reduce(self, share: SumShare) -> None:
+    def _put_together(self, share: SumShare) -> None:
         lane, buffer = self._lane, self._buffer
-        lane.reach(range(lane.size))
         total, is_copied = buffer.begin().zero_(), None
         for offset, block in share.blocks():
             overwrite(total, offset, as_memory(block))
         for start in range(0, len(total), _WINDOW_BYTES):
             window = total[start : start + _WINDOW_BYTES]
-            lane.wait(lane.all_reduce(window))
+            self._all_reduce(window)
             wait_for_device(record_event(buffer.device), lane.check)
             is_copied = buffer.mark_final(start, start + len(window))
             self._moved_at = time.monotonic()
         wait_for_device(is_copied, lane.check)
         lane.check()
+
+    def _all_reduce(self, window: Tensor) -> None:
+        lane = self._lane
+        if not (self._roster.is_ordered or lane.has_only_all_to_all):
+            lane.wait(lane.all_reduce(window))
+            return
+        stages = self._roster.allotment.stages(lane.rank, len(window))
+        steps = [(it, window[slice(*it.held)], window[slice(*it.added)]) for it in stages]
+        for stage, held, added in steps:
+            rows = window.new_empty(sum(stage.shared))
+            lane.wait(lane.all_to_all(rows, held, stage.shared, stage.gathered, Sparse()))
+            if stage.width:
+                torch.sum(rows.view(-1, stage.width), 0, dtype=rows.dtype, out=added)
+        for stage, held, added in reversed(steps):
+            lane.wait(lane.all_to_all(held, added, stage.gathered, stage.shared, Sparse()))
 
     def _watch(self) -> None:
         """To wait for a peer's disk or for a connect is no stall, and the leader is told so."""

@@ -155,6 +155,11 @@ class Lane:
             self.wait_until_connected()
         return mesh is not None and mesh.has_other_ranks
 
+    @property
+    def is_gathered_by_all(self) -> bool:
+        """Whether every host joins a replay's gathers. It is false until the lane has connected."""
+        return self._communicator is None or self._communicator.is_gathered_by_all
+
     def note_exchange(self, schedule: Schedule, generation: int) -> None:
         """It has finished, and nothing is on its way."""
         self.schedule, self.finished_in = schedule, generation

@@ -73,6 +73,8 @@ class Mesh(Communicator):
         #: Whether the backend is an earlier mesh's, and whether it has other ranks than this one.
         #: Both are false until the hosts have met.
         self.is_inherited = self.has_other_ranks = False
+        #: Whether every host has a network of its own for the lane. Only those join a gather.
+        self.is_gathered_by_all, self._gathers = False, backends.has_own_network
         self.may_inherit, self._legacy, self._peers = legacy is not None, legacy, peers
         self._origin, self._exchanges, self._is_idle = name, 0, False
         self._is_large = len(peers) > _EAGER_HOSTS_MAX
@@ -130,11 +132,14 @@ class Mesh(Communicator):
         self._give_up_legacy()
 
     def _meet(self) -> dist.Store:
-        """A host makes its claim before it arrives, so all find the same count afterwards."""
-        if (legacy := self._legacy) is not None:
+        """A host makes its claims before it arrives, so all find the same counts afterwards."""
+        claims = [legacy.claim] if (legacy := self._legacy) is not None else []
+        for claim in claims + ["gathers"] * self._gathers:
             with store_of(self._peers[0], lambda: self.failure is None, self._store_user) as client:
-                client.add(f"{self.name}/{legacy.claim}", 1)
-        return super()._meet()
+                client.add(f"{self.name}/{claim}", 1)
+        store = super()._meet()
+        self.is_gathered_by_all = self._gathers and store.add("gathers", 0) == self.size
+        return store
 
     def _take_legacy(self) -> Legacy | None:
         with self._lock:

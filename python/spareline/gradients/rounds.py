@@ -303,7 +303,7 @@ class Rounds:
         #: The hosts among which an exchange has stood still since the last one that finished.
         self._stood_still: str | None = None
         self._ports, self._links = PortWatch(settings, host), LinkSpeeds(settings)
-        self._greetings = Greetings(self._device)
+        self.greetings = Greetings(self._device)
         in_background("rosters", self._follow_rosters)
         if self._device.type == "cuda":
             in_background("exchange watchdog", self._watch)
@@ -347,7 +347,7 @@ class Rounds:
         self._ports.follow(round)
         if round.lane.is_connecting and not round.lane.is_untried_nccl:
             in_background("connect watch", partial(self._watch_gloos_connect, round))
-        self._activate(round).greet(self._greetings)
+        self._activate(round).greet(self.greetings)
         return round
 
     def lane_of(self, roster: Roster) -> Lane | None:
@@ -417,7 +417,7 @@ class Rounds:
     def _greet_next_lane(self, roster: Roster) -> Lane | None:
         lane = self._lanes.following(roster)
         if lane is not None and roster.is_transfer_due:
-            self._greetings.before_transfer(lane, roster)
+            self.greetings.before_transfer(lane, roster)
         return lane
 
     def _wait_for_greeting(self, roster: Roster) -> None:
@@ -482,9 +482,13 @@ class Rounds:
             self._roster is None or roster.round != self._roster.round,
             self._lanes.follow(roster),
         )
-        # A round that loads a stored sum has no workers. Its lane stays open for later rounds.
+        # A round that loads a stored sum has no workers. Its lane connects for the first exchange.
+        if is_new and lane is not None and not roster.workers:
+            allotment = roster.allotment
+            is_sparse = allotment.is_staged and roster.is_ordered
+            lane.reach(allotment.partners(lane.rank) if is_sparse else range(lane.size))
         if is_new and lane is not None and roster.workers:
-            self._greetings.before_pass(lane)
+            self.greetings.before_pass(lane)
             self._announce(
                 Round(roster, lane, self._settings, self._worker, self.host, self._links)
             )
@@ -524,7 +528,7 @@ class Rounds:
         latest, moved_at = None, 0.0
         while not (self._is_closed or exiting.wait(_POLL_S)):
             round, now = self._active, time.monotonic()
-            is_greeting = self._greetings.may_hold_up_pass
+            is_greeting = self.greetings.may_hold_up_pass
             if round is None or round.is_finished:
                 self.host.set_waiting_for_lane(is_greeting)
                 continue
