@@ -1,17 +1,20 @@
 """A small model whose step is in CUDA graphs, in each of the ways that scripts have.
 
-graphs_script.py WAY...     `build` has the ways, and the mistakes
+graphs_script.py WAY... [OUT]     `build` has the ways, and the mistakes
 """
 
 import os
 import sys
 from collections.abc import Callable, Collection
 from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
 
 import torch
 from torch import Tensor, nn
 
 import spareline
+from spareline.training.step_graphs import StepGraphs
 
 MICROBATCHES, CLIP_NORM = 2, 1.0
 
@@ -58,6 +61,25 @@ def forward_backward(model: nn.Module, microbatches: Tensor) -> Tensor:
     return total
 
 
+def count_updates_from_graphs(folder: Path) -> None:
+    """Each process notes `c` for a capture of an optimizer's step, and `r` for a replay."""
+
+    def note(letter: str) -> None:
+        with open(folder / f"updates-{os.getpid()}", "a") as file:
+            file.write(letter)
+
+    def capture(self, usual=StepGraphs._capture):
+        note("c")
+        graph = usual(self)
+        return SimpleNamespace(pool=graph.pool, replay=lambda: (note("r"), graph.replay()))
+
+    StepGraphs._capture = capture
+
+
+def updates_from_graphs(folder: Path) -> list[str]:
+    return [file.read_text() for file in folder.glob("updates-*")]
+
+
 def build(ways: Collection[str]) -> tuple[spareline.Run, Callable[[Tensor], None]]:
     model = new_model()
     if "fsdp" in ways:
@@ -71,7 +93,8 @@ def build(ways: Collection[str]) -> tuple[spareline.Run, Callable[[Tensor], None
         sample = torch.zeros(4, 16, device="cuda", requires_grad=True)
         torch.cuda.make_graphed_callables(model[2], (sample,))
     optimizer, schedule = new_optimizer(model, ways)
-    run = spareline.Run(model, optimizer, state={"schedule": schedule}, clip_norm=CLIP_NORM)
+    options = {"clip_norm": CLIP_NORM, "graphed_update": "update" in ways}
+    run = spareline.Run(model, optimizer, state={"schedule": schedule}, **options)
     graph = inputs = output = None
 
     def graphed(microbatches: Tensor) -> Tensor:
@@ -106,5 +129,7 @@ if __name__ == "__main__":
     torch.cuda.set_device(int(os.environ["LOCAL_RANK"]))
     if "fsdp" in sys.argv:
         spareline.init_process_group("nccl", process_groups="native")
+    if "update" in sys.argv:
+        count_updates_from_graphs(Path(sys.argv[-1]))
     run, train_step = build(sys.argv[1:])
     run.train(train_step, load, steps=1_000_000)

@@ -28,6 +28,7 @@ from megatron.core.timers import Timers
 from megatron.core.utils import unwrap_model
 from safetensors.torch import load_file
 
+import graphs_script
 import spareline
 from spareline.gradients.rounds import Round
 from spareline.integrations.megatron import MegatronRun
@@ -211,6 +212,7 @@ if __name__ == "__main__":
     recipe.parser.add_argument("--muon", action="store_true")
     recipe.parser.add_argument("--global-loss", choices=["same", "own"])
     recipe.parser.add_argument("--graphs", help="a cuda_graph_impl")
+    recipe.parser.add_argument("--update-graph", action="store_true")
     recipe.parser.add_argument("--rarer", action="store_true")
     recipe.parser.add_argument("--split", action="store_true", help="two schedules in a step")
     recipe.parser.add_argument("--stream", action="store_true")
@@ -219,6 +221,9 @@ if __name__ == "__main__":
     if args.graphs and mode == "spareline":
         use_graphs(args.graphs)
     (spareline if mode == "spareline" else dist).init_process_group("nccl")
+    if args.update_graph and mode == "spareline":
+        graphs_script.count_updates_from_graphs(out)
+        recipe.OptimizerConfig = partial(recipe.OptimizerConfig, optimizer_cuda_graph=True)
     if args.muon:
         use_muon()
     if args.global_loss:

@@ -13,6 +13,7 @@ from cluster import Cluster, lines
 from spareline import BadInputError, BatchId
 from spareline.pytorch import cuda_graphs, torch_compat
 from spareline.training.graphed_update import watching_captures
+from spareline.training.step_graphs import StepGraphs, graphs_for
 from stub_host import StubRun
 from test_gpu_faults import OPTIONS
 from test_native_groups import ON_FAKE_GPU, restarting
@@ -60,7 +61,9 @@ def train(monkeypatch, tmp_path):
     return train
 
 
-@pytest.mark.parametrize("ways", ["", "microbatch accumulates", "layers", "optimizer"])
+@pytest.mark.parametrize(
+    "ways", ["", "microbatch accumulates", "layers", "optimizer", "update", "update fixed-rate"]
+)
 def test_graphs_give_plain_weights_on_a_new_host_and_on_one_that_goes_on(train, ways: str):
     stub = StubRun()
     for steps in 4, 8:
@@ -75,7 +78,7 @@ def test_graphs_give_plain_weights_on_a_new_host_and_on_one_that_goes_on(train, 
         ("microbatch", "would overwrite a gradient"),
         ("clips-inside", "changes the gradient"),
         ("clips-after", "changes the gradient"),
-        ("updates-inside", "before its commit"),
+        ("updates-inside", "(?s)before its commit.*graphed_update=True"),
         ("optimizer fixed-rate", "`lr` has changed"),
     ],
 )
@@ -85,9 +88,10 @@ def test_a_graph_that_would_train_otherwise_is_refused(train, ways: str, words: 
 
 
 @ON_FAKE_GPU
-def test_graphs_go_on_through_a_redone_step_a_return_and_a_kill(cluster: Cluster):
+@pytest.mark.parametrize("ways", ["microbatch accumulates optimizer", "update"])
+def test_graphs_go_on_through_a_redone_step_a_return_and_a_kill(cluster: Cluster, ways: str):
     options = f"--groups 2 --min-groups 1 --spares 1 --coordinators 1 {OPTIONS}"
-    cluster.launch(options, graphs_script.__file__, "microbatch", "accumulates", "optimizer")
+    cluster.launch(options, graphs_script.__file__, *ways.split(), cluster.out)
     cluster.train(groups=2)
     for number in SIGSTOP, SIGKILL:
         cluster.send(number, name := cluster.holder(1))
@@ -97,6 +101,10 @@ def test_graphs_go_on_through_a_redone_step_a_return_and_a_kill(cluster: Cluster
         cluster.train(groups=2)
     cluster.stop()
     assert "slower than they could be" not in cluster.output()
+    if ways == "update":
+        noted = graphs_script.updates_from_graphs(cluster.out)
+        assert len(noted) == 3 and max(it.count("r") for it in noted) >= len(cluster.log()) - 4
+        assert all(it.count("c") < it.count("r") for it in noted)
     torch.testing.assert_close(cluster.export(), plain_weights(logged_batches(cluster)))
 
 
@@ -128,3 +136,29 @@ def test_an_optimizers_graph_follows_state_and_gradients_that_have_moved():
         return model.state_dict()
 
     torch.testing.assert_close(weights(["optimizer"]), weights([]))
+
+
+def test_the_updates_graph_is_made_again_for_other_memory_and_other_settings(monkeypatch, tmp_path):
+    def weights(*, is_graphed: bool) -> dict[str, torch.Tensor]:
+        optimizer, schedule = graphs_script.new_optimizer(model := graphs_script.new_model())
+        graphs, replaced = graphs_for([optimizer], torch.device("cuda"))[optimizer], []
+        optimizer.register_step_post_hook(lambda *_: hooked.append(is_graphed))
+        for number in range(10):
+            optimizer.zero_grad(set_to_none=False)
+            batch = graphs_script.load(BatchId(0, number, 0, 1, 1, 0))
+            graphs_script.forward_backward(model, batch.cuda())
+            if number == 4:
+                replaced += optimizer.state.values()  # So that their memory is not used again.
+                optimizer.load_state_dict(deepcopy(optimizer.state_dict()))
+            optimizer.param_groups[0]["weight_decay"] = 0.5 * (number >= 7)
+            (graphs if is_graphed else optimizer).step()
+            schedule.step()
+        return model.state_dict()
+
+    hooked = []
+    monkeypatch.setattr(StepGraphs, "_capture", StepGraphs._capture)
+    graphs_script.count_updates_from_graphs(tmp_path)
+    torch.testing.assert_close(weights(is_graphed=True), weights(is_graphed=False), rtol=0, atol=0)
+    assert graphs_script.updates_from_graphs(tmp_path) == ["crr" * 3] and sum(hooked) == 10
+    with pytest.raises(BadInputError, match="capturable=True"):
+        graphs_for([torch.optim.Adam(graphs_script.new_model().parameters())], torch.device("cuda"))

@@ -18,6 +18,7 @@ import pytest
 import torch
 import torch.distributed as dist
 
+import graphs_script
 from cluster import PATIENCE_S, Cluster, lines
 from megatron_script import parallel_state, recipe
 from spareline import BadInputError, Stream
@@ -140,10 +141,10 @@ def test_a_kill_in_the_backward_pass_changes_no_weight(cluster: Cluster, ranks: 
 @pytest.mark.parametrize(
     "case",
     [
-        "--graphs=full_iteration --zero --overlap --per-token",
+        "--graphs=full_iteration --zero --overlap --per-token --update-graph",
         "--graphs=local --tp=2",
         *["--graphs=full_iteration --pp=2 --per-token --split"] * IS_FULL,
-        *["--graphs=local --pp=2 --tied"] * IS_FULL,
+        *["--graphs=local --pp=2 --tied", "--update-graph --bf16 --tp=2"] * IS_FULL,
         *["--graphs=local --zero --overlap", "--ep=2 --experts=4 --zero --overlap"] * IS_FULL,
     ],
 )
@@ -157,6 +158,9 @@ def test_by_default_a_kill_restarts_its_group_and_graphs_change_no_weight(
     cluster.finish()
     assert len(recorded(cluster, "spareline-starts")) == GROUPS * 2 + 2
     assert "--graphs" not in case or len(recorded(cluster, "spareline-replays")) > 8 * STEPS
+    if "--update-graph" in case:
+        noted = graphs_script.updates_from_graphs(cluster.out)
+        assert len(noted) == GROUPS * 2 + 2 and max(it.count("r") for it in noted) >= 2 * STEPS - 4
     compare(cluster, 2, case, list(range(2 * STEPS)))
 
 

@@ -26,6 +26,7 @@ import torch.distributed as dist
 from tensorboard.backend.event_processing.event_file_loader import LegacyEventFileLoader
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 
+import graphs_script
 import strikes
 import titan_script
 from cluster import PATIENCE_S, Cluster
@@ -343,7 +344,7 @@ def deepseek() -> Trainer.Config:
 @pytest.mark.parametrize(
     "case",
     [
-        "llama fsdp validate",
+        "llama fsdp validate update-graph",
         *only_in_full(
             "llama fsdp accumulate",
             "llama pp validate",
@@ -363,6 +364,10 @@ def test_its_cuda_graphs_stay_on_and_a_kill_restarts_the_group(cluster: Cluster,
     (cluster.out / "finish").touch()
     cluster.finish()
     assert len(list(cluster.out.glob("captured-*"))) == 2 * GROUPS + 2
+    if "update-graph" in case:
+        noted = graphs_script.updates_from_graphs(cluster.out)
+        assert len(noted) == 2 * GROUPS + 2
+        assert max(it.count("r") for it in noted) >= len(cluster.log()) - 4
     names = [LOSS, "grad_norm", "validation_metrics/loss"]
     assert all(error < 1e-4 for error in differences(cluster, case, names).values())
 
@@ -392,16 +397,6 @@ def test_a_setting_that_is_not_supported_is_refused_by_name(setting: str, value:
     with pytest.raises(BadInputError, match=setting):
         settings.check(config)
         settings.for_one_group(config, GROUPS, run_seed=0)
-
-
-def test_the_optimizers_graph_is_refused_wherever_torchtitan_would_make_it(monkeypatch):
-    config = deepseek()
-    config.optim.enable_cuda_graph = True
-    monkeypatch.setattr(settings, "cuda_graphs_supported", lambda: False)
-    settings.check(config)
-    monkeypatch.setattr(settings, "cuda_graphs_supported", lambda: True)
-    with pytest.raises(BadInputError, match=r"optim\.enable_cuda_graph"):
-        settings.check(config)
 
 
 def test_a_recipe_with_a_fast_kernel_gets_native_process_groups(monkeypatch):

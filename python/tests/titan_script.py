@@ -42,6 +42,7 @@ from torchtitan.models.kimi_k2_7.qk_clip import QKClipFlexInnerAttention, regist
 from torchtitan.observability.logging import init_logger
 from torchtitan.trainer import Trainer
 
+import graphs_script
 import strikes
 
 if find_spec("fakegpu"):
@@ -130,6 +131,7 @@ def recipe(out: Path, model: str, layout: str, features: list[str]) -> Trainer.C
     if "graphs" in features and "--plain" not in features:
         config.training.disable_cuda_graphs = False
         config.training.cuda_graph_per_microbatch_group = "accumulate" in features
+    config.optim.enable_cuda_graph = "update-graph" in features and "--plain" not in features
     if "batch-wise" in features:
         router = config.model.layers[1].feed_forward.router
         router.aux_loss = BatchWiseLoadBalanceLoss.Config(coeff=0.1, num_experts=router.num_experts)
@@ -292,6 +294,8 @@ if __name__ == "__main__":
         torch.Tensor.bfloat16 = torch.Tensor.float
     if "graphs" in features:
         torch._grouped_mm = grouped_product
+    if "update-graph" in features:
+        graphs_script.count_updates_from_graphs(out)
     if "--plain" in features and "group-loads" in features:
         count_experts_in_each_replica()
     if "--seed-checkpoint" in features:

@@ -29,7 +29,7 @@ def watching_captures(optimizer: Optimizer) -> Iterator[None]:
     """For one call of its `step`."""
 
     def begin(capture: Capture) -> None:
-        inputs = _inputs_of(optimizer)
+        inputs = inputs_of(optimizer)
         tensors = {k: local(it) for k, it in inputs.items() if isinstance(it, Tensor)}
         kept = {k: with_own_storage(it) for k, it in tensors.items()}
         capture.around_replay[optimizer] = partial(_replaying, optimizer, inputs | kept)
@@ -43,7 +43,7 @@ def watching_captures(optimizer: Optimizer) -> Iterator[None]:
 
 @contextmanager
 def _replaying(optimizer: Optimizer, captured: _Inputs) -> Iterator[None]:
-    inputs = _inputs_of(optimizer)
+    inputs = inputs_of(optimizer)
     for key in sorted(inputs.keys() | captured.keys()):
         now, kept = inputs.get(key), captured.get(key)
         if isinstance(now, Tensor) and isinstance(kept, Tensor):
@@ -61,7 +61,8 @@ def _replaying(optimizer: Optimizer, captured: _Inputs) -> Iterator[None]:
     yield
 
 
-def _inputs_of(optimizer: Optimizer) -> _Inputs:
+def inputs_of(optimizer: Optimizer) -> _Inputs:
+    """All that a step reads, apart from the weights."""
     inputs: _Inputs = {}
     for number, group in enumerate(optimizer.param_groups):
         inputs |= {(number, -1, k): it for k, it in group.items() if k != "params"}

@@ -42,6 +42,7 @@ class Setup:
     context_parallel: "DataParallel | None" = None
     start_step: int = 0
     start_batch: int | None = None
+    graphed_update: bool = False
 
     @property
     def rank(self) -> int:

@@ -47,7 +47,6 @@ _OF_OPTIMIZER = {
     "loss_scale": _LOSS_SCALE,
     "optimizer_cpu_offload": "that optimizer keeps its state where it would not be saved",
     "use_precision_aware_optimizer": "that optimizer reads no `grad`, and has masters of its own",
-    "optimizer_cuda_graph": "Spareline clips and steps the optimizers itself, and makes no graph",
     "overlap_param_gather_with_optimizer_step": _ALONE,
     "embedding_min_norm": _ALONE,
     "dsa_indexer_clip_grad": _ONE_NORM,

@@ -73,6 +73,13 @@ class Graphs:
             helper.cuda_graph_set_manual_hooks()
 
 
+def keep_rates_on_gpu(optimizers: Sequence[torch.optim.Optimizer]) -> None:
+    """For `optimizer_cuda_graph`. Transformer Engine's Adam does this itself, and PyTorch's not."""
+    for group in (group for each in optimizers for group in each.param_groups):
+        if group.get("capturable") and not isinstance(group["lr"], torch.Tensor):
+            group["lr"] = torch.tensor(float(group["lr"]), device="cuda")
+
+
 def seed_generators(seed: int) -> None:
     """Megatron makes new generators for a seed, but a graph draws from those of its capture."""
     tracker = random.get_cuda_rng_tracker()

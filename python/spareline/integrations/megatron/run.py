@@ -21,7 +21,7 @@ from spareline.integrations.megatron.experts import (
     GlobalAuxLoss,
     reset_shared_experts,
 )
-from spareline.integrations.megatron.graphs import Graphs, seed_generators
+from spareline.integrations.megatron.graphs import Graphs, keep_rates_on_gpu, seed_generators
 from spareline.integrations.megatron.pretrain import check_options, check_samples_left, loaded_start
 from spareline.integrations.megatron.weights import Weights
 from spareline.parallel import replica_group
@@ -85,6 +85,9 @@ class MegatronRun(Run):
         groups = world.known_groups() or 1
         self._aux_loss = GlobalAuxLoss(self._chunks, groups, is_allowed=count_experts_per_group)
         self._weights = Weights(self._chunks, optimizers)
+        if optimizers[0].config.optimizer_cuda_graph:
+            options["graphed_update"] = True
+            keep_rates_on_gpu(self._weights.optimizers)
         self._graphs = Graphs(self._chunks, lambda: self.may_capture)
         self._buckets = EarlyBuckets(self._weights, is_on=self._graphs.kind != "full_iteration")
         #: What the latest schedule has counted. Each replay of its graph writes to these tensors.

@@ -216,13 +216,6 @@ def _unsupported(config: Trainer.Config) -> Iterator[tuple[str, str, str]]:
 def _unsupported_in_update(optim: Any) -> Iterator[tuple[str, str, str]]:
     if optim.max_norm == 0:
         yield "optim.max_norm=0", "it makes every gradient zero", 'use float("inf") not to clip'
-    # Where there are no graphs, torchtitan ignores it too.
-    if optim.enable_cuda_graph and cuda_graphs_supported():
-        yield (
-            "optim.enable_cuda_graph",
-            "Spareline clips and steps the optimizers itself, and would make no graph",
-            "turn it off; the graphs of the passes stay on",
-        )
     if optim.ema is not None:
         yield (
             "optim.ema",

@@ -1,11 +1,29 @@
 """Has torchtitan capture its CUDA graphs at the end of the warm-up, and not in its third pass."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 import torch
+from torchtitan.components.optim import optim
 from torchtitan.distributed.cuda_graph import NUM_CUDA_GRAPH_WARMUP_STEPS, cuda_graph_manager
 from torchtitan.trainer import Trainer
 
 from spareline import Run
+from spareline.integrations.hooks import replaced
 from spareline.integrations.torchtitan.validation import validate_briefly
+
+
+@contextmanager
+def without_graph_of_update() -> Iterator[list[object]]:
+    """The run makes that graph itself. The list has what torchtitan would have captured."""
+    wanted: list[object] = []
+
+    def note(update: object, **_: object) -> object:
+        wanted.append(update)
+        return update
+
+    with replaced(optim, "wrap_with_cuda_graph", note):
+        yield wanted
 
 
 class Graphs:

@@ -33,7 +33,7 @@ from spareline.integrations.torchtitan import config as settings
 from spareline.integrations.torchtitan.data import GroupLoaders, Load, StepData
 from spareline.integrations.torchtitan.experts import LoadBalancing, aux_loss_metrics
 from spareline.integrations.torchtitan.export import Export
-from spareline.integrations.torchtitan.graphs import Graphs
+from spareline.integrations.torchtitan.graphs import Graphs, without_graph_of_update
 from spareline.integrations.torchtitan.reporting import Reporter, without_writers
 from spareline.integrations.torchtitan.schedule import Schedule
 from spareline.parallel import replica_group
@@ -112,8 +112,10 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         settings.for_one_group(config, shape.groups, shape.seed)
         config.metrics = without_writers(recipe.metrics)
         config.dataloader = GroupLoaders.around(config.dataloader)
-        # Its decorator would swallow the `RunExit` of a host that is released while it builds.
-        inspect.unwrap(Trainer.__init__)(self, config)
+        with without_graph_of_update() as graphed:
+            # Its decorator would swallow the `RunExit` of a host that is released while it builds.
+            inspect.unwrap(Trainer.__init__)(self, config)
+        self._is_update_graphed = bool(graphed)
 
         context = self.engine.parallelism_context
         self._microbatches = self.gradient_accumulation_steps * self.num_pp_microbatches
@@ -157,6 +159,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
                 exchange=self.config.exchange,
                 data_parallel=self.dataloader.data_parallel,
                 start_step=self._progress["step"],
+                graphed_update=self._is_update_graphed,
             )
             self.run.adapter.sums_gradients()
             self.run.adapter.counts_tokens_in("loss_tokens")
