@@ -26,7 +26,8 @@ from spareline.export.formats import FILE_BYTES_MAX, write_dcp, write_safetensor
 def to_dcp(export: Path, folder: Path, *, model_key: str = "model") -> None:
     """Writes `{model_key: ..., "optimizer": {"state": ...}}`, with the names of `get_state_dict`.
 
-    With an empty `model_key` the model's tensors are at the top level.
+    With an empty `model_key` the model's tensors are at the top level. That is where torchtitan
+    looks for them, so those of a torchtitan run are always there too.
     """
     exported, prefix = Exported(export), f"{model_key}." if model_key else ""
     model = exported.model(with_tied=True) | exported.extra_states()
@@ -34,7 +35,8 @@ def to_dcp(export: Path, folder: Path, *, model_key: str = "model") -> None:
     for name, entries in exported.optimizer_states().items():
         flat |= {f"optimizer.state.{name}.{key}": it for key, it in entries.items()}
     with new_folder(folder) as draft:
-        write_dcp(flat, draft)
+        also = {name: prefix + name for name in model if prefix and exported.is_torchtitans}
+        write_dcp(flat, draft, also)
 
 
 def to_hugging_face(export: Path, folder: Path, *, file_bytes_max: int = FILE_BYTES_MAX) -> None:
@@ -56,7 +58,9 @@ def _convert(args: argparse.Namespace, of_recipe: list[str]) -> None:
 
     recipe = ConfigLoader().load(of_recipe)
     if args.format == "torchtitan":
-        torchtitan.write_checkpoint(recipe, args.export, args.folder)
+        torchtitan.write_checkpoint(
+            recipe, args.export, args.folder, accept_repeats=args.accept_repeats
+        )
     else:
         torchtitan.write_hugging_face(recipe, args.export, args.folder, file_bytes_max)
 
@@ -73,6 +77,9 @@ def main() -> None:
     parser.add_argument("folder", type=Path, help="the folder to write; it must not exist yet")
     parser.add_argument("--model-key", default="model", help="dcp: the model's key, or ''")
     parser.add_argument("--max-file-gb", type=float, default=5, help="hf: the size of each file")
+    parser.add_argument(
+        "--accept-repeats", type=int, default=0, help="torchtitan: the documents that it may repeat"
+    )
     args, of_recipe = parser.parse_known_args()
     if of_recipe and not args.format.startswith("torchtitan"):
         parser.error(f"unrecognized arguments: {' '.join(of_recipe)}")

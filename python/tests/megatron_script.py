@@ -229,6 +229,9 @@ if __name__ == "__main__":
     if args.global_loss:
         use_global_aux_loss()
     chunks, optimizer, scheduler = build_with_rarer_settings() if args.rarer else recipe.build(args)
+    if args.update_graph:  # No graph can follow a schedule of the weight decay.
+        scheduler.start_wd = scheduler.end_wd
+        scheduler.step(0)
     if mode == "spareline":
         train_with_spareline()
     elif mode == "plain":

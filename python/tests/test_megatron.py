@@ -166,7 +166,13 @@ def test_by_default_a_kill_restarts_its_group_and_graphs_change_no_weight(
 
 @pytest.mark.skipif(not IS_FULL, reason="`make test-megatron-full` runs it")
 @pytest.mark.parametrize(
-    "case", ["--ep=2 --experts=4 --zero --per-token", "--experts=4 --global-loss=same --muon"]
+    "case",
+    [
+        "--ep=2 --experts=4 --zero --per-token",
+        "--experts=4 --global-loss=same --muon",
+        "--tp=2 --muon",
+        "--muon --zero --overlap --bf16",
+    ],
 )
 def test_a_blackout_changes_no_weight_of_experts_or_muon(cluster: Cluster, case: str):
     launch(cluster, 2, case, steps=2 * STEPS)

@@ -41,7 +41,7 @@ from test_gpu_faults import OPTIONS
 from test_plan import lose_every_checkpoint
 
 # isort: split
-from torchtitan.components.checkpointer.torch_checkpointing import TorchCheckpointingManager
+from torchtitan.components.checkpointer import BaseCheckpointManager
 from torchtitan.components.data import DatasetMixConfig, WeightedDataset
 from torchtitan.components.optim import EMA
 from torchtitan.config.transform import AsyncTensorParallelTransform, apply_transforms
@@ -375,10 +375,9 @@ def test_its_cuda_graphs_stay_on_and_a_kill_restarts_the_group(cluster: Cluster,
 @pytest.mark.parametrize(
     ("setting", "value"),
     [
-        ("checkpointer", TorchCheckpointingManager.Config()),
+        ("checkpointer", BaseCheckpointManager.Config()),
         ("checkpointer.enable_first_step_checkpoint", True),
         ("checkpointer.exclude_from_loading", ["dataloader"]),
-        ("checkpointer.last_save_model_only", False),
         ("checkpointer.purge_exempt", object()),
         ("comm.backend", "fake"),
         ("create_seed_checkpoint", True),

@@ -10,11 +10,13 @@ from signal import SIGKILL
 import pytest
 import torch
 from safetensors.torch import save_file
+from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 
 import test_torchtitan
 import titan_script
 from cluster import PATIENCE_S, Cluster
 from spareline import BadInputError
+from spareline import convert as converter
 from spareline.integrations.torchtitan import (
     DataPhase,
     with_spareline,
@@ -24,6 +26,10 @@ from spareline.integrations.torchtitan import (
 from spareline.layout import local
 from test_torchtitan import GROUPS, LOSS, build, logged, only_in_full, ranks_of, weights  # noqa: F401
 from titan_moving_script import CHANGE
+
+# isort: split
+from torchtitan.components.checkpointer import CheckpointManager
+from torchtitan.components.checkpointer.torch_checkpointing import TorchCheckpointingManager
 
 pytestmark = test_torchtitan.pytestmark
 
@@ -73,6 +79,9 @@ def test_a_run_moves_in_and_out_through_a_kill_and_a_blackout(cluster: Cluster, 
     cluster.command("checkpoint", "export", export, "--optimizer", "--step", str(saved))
     convert = [sys.executable, SCRIPT, cluster.out, "convert", *case.split(), str(step)]
     subprocess.run(convert, check=True, timeout=PATIENCE_S)
+    converter.to_dcp(export, cluster.out / "dcp")
+    both = weights(cluster.out / "dcp")
+    assert both["norm.weight"].equal(both["model.norm.weight"]), "torchtitan reads the first"
 
     # The folder now has a later checkpoint, with which no new process may begin.
     cluster.black_out()
@@ -98,6 +107,29 @@ def test_a_run_moves_in_and_out_through_a_kill_and_a_blackout(cluster: Cluster, 
         weights(cluster.out / it / f"checkpoint/step-{step + 2}") for it in ("moving", "whole")
     )
     assert all((final[k] - it).norm() < 1e-4 * it.norm() for k, it in expected.items())
+
+
+@pytest.mark.skipif(not test_torchtitan.IS_FULL, reason="`make test-torchtitan-full` runs this")
+def test_a_recipe_with_torch_checkpointing_moves_in_and_saves_a_last_checkpoint(cluster: Cluster):
+    case, shape = "llama:tcm fsdp", f"--groups {GROUPS} --hosts-per-group 2 --spares 1"
+    launch = f"{shape} --coordinators 1", SCRIPT, cluster.out, "spareline", *case.split()
+    plain(cluster, "before", case, BEFORE)
+    cluster.launch(*launch)
+    cluster.train(groups=GROUPS, steps=2)
+    cluster.send(SIGKILL, cluster.holder(0))
+    cluster.train(groups=GROUPS - 1, steps=1)
+    cluster.black_out()
+    cluster.launch(*launch)
+    cluster.train(groups=GROUPS, steps=2)
+    (cluster.out / "finish").touch()
+    cluster.finish()
+    plain(cluster, "whole", case, log := [*BEFORE, *cluster.log()])
+    dcp_to_torch_save(cluster.out / f"moving/checkpoint/export/step-{len(log)}", cluster.out / "pt")
+    final = torch.load(cluster.out / "pt", weights_only=False)
+    expected = weights(cluster.out / f"whole/checkpoint/step-{len(log)}")
+    assert all((final[k] - it).norm() < 1e-4 * it.norm() for k, it in expected.items())
+    assert final.keys() - expected.keys() == {"optimizer", "lr_scheduler", "train_state"}
+    assert final["train_state"]["step"] == len(log)
 
 
 @pytest.mark.skipif(not test_torchtitan.IS_FULL, reason="`make test-torchtitan-full` runs this")
@@ -213,6 +245,23 @@ def test_a_checkpoint_of_another_model_or_a_half_written_one_is_refused(build, s
     (saved / ".metadata").unlink()
     with pytest.raises(BadInputError, match="half-written"):
         begin_from(build, saved)
+
+
+@pytest.mark.parametrize("kind", [CheckpointManager, TorchCheckpointingManager])
+def test_a_full_last_checkpoint_lacks_only_the_loaders(build, tmp_path, kind):  # noqa: F811
+    def trainer(**options):
+        config = titan_script.recipe(tmp_path, "llama", "none", [])
+        config.checkpointer = options.pop("kind").Config(**options)
+        return test_torchtitan.until_the_first_step(build(config=config))
+
+    first = trainer(kind=kind, last_save_model_only=False)
+    first._count_steps(12)
+    first._export.write(12)
+    last = {"initial_load_path": str(tmp_path / "checkpoint/export/step-12"), "folder": "next"}
+    last |= {"initial_load_model_only": False, "exclude_from_loading": ["dataloader"]}
+    assert trainer(kind=CheckpointManager, **last)._progress["step"] == 12
+    with pytest.raises(BadInputError, match=r"has no metadata\.pkl"):
+        trainer(kind=TorchCheckpointingManager, **last)
 
 
 def test_transformers_computes_the_loss_of_the_model_that_was_exported(build, tmp_path):  # noqa: F811

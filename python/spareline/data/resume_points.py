@@ -133,6 +133,8 @@ class Reading(NamedTuple):
     is_balanced: bool = False
     #: Of a stream: its `together`.
     together: int = 1
+    #: Of a stream: the items of its `Mixtures.values`.
+    mixtures: Sequence[tuple[int, str]] = ()
 
     def microbatches_until(self, batch: int) -> Sizes | None:
         if (noted := self.microbatches) is None:

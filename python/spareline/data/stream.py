@@ -2,11 +2,12 @@
 
 import copy
 import inspect
+import math
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import islice
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -61,6 +62,14 @@ class OpenLoader(NamedTuple):
     stateful: Any
     #: Whether `batches` are those of all shards, of which each shard takes every n-th.
     has_all_shards: bool
+
+
+class Mixtures(NamedTuple):
+    """For a trainer whose mixture is one of the run's settings, which a resume can change."""
+
+    #: Each value that the setting has had, by the number of the run's steps before it.
+    values: Mapping[int, str]
+    build: Callable[[str, StreamShard], Iterable[Any]]
 
 
 class Stream:
@@ -132,6 +141,9 @@ class Stream:
                 f"ask for steps in place of epochs, and {USE_A_FACTORY}",
             )
         self.source, self.start, self.shards = source, start, shards
+        #: These take the place of `source`.
+        self.mixtures: Mixtures | None = None
+        self._own_phases = self.later_phases
         self.epochs = epochs
         self.uncopied: list[object] = []
         #: Is called for each batch that a loader yields.
@@ -147,7 +159,26 @@ class Stream:
     @property
     def phases(self) -> Sizes:
         """The number of each batch's phase, from 1."""
-        return Sizes.of({first: nth for nth, first in enumerate([0, *self.later_phases], 1)})
+        return _numbered(self.later_phases)
+
+    @property
+    def own_phases(self) -> Sizes:
+        """As `phases`, but without the changes of the mixture, which the log keeps in place."""
+        return _numbered(self._own_phases)
+
+    def begun_at(self, first_batch: int) -> "Stream":
+        """With a phase for each of the `mixtures`, in a run whose groups begin up to that batch.
+
+        A step takes at most one batch of a group, so no group has come to a phase before its step.
+        """
+        if self.mixtures is None:
+            return self
+        stream, (values, build) = copy.copy(self), self.mixtures
+        stream.source = partial(build, values[0])
+        changes = {first_batch + at: partial(build, it) for at, it in values.items() if at}
+        end = min(self._own_phases, default=math.inf)
+        stream.later_phases = {at: it for at, it in changes.items() if at < end} | self._own_phases
+        return stream
 
     @property
     def is_split_by_spareline(self) -> bool:
@@ -222,6 +253,10 @@ class Stream:
                 "but each epoch has new workers, and so would repeat the first",
                 "give it a set_epoch(epoch), and choose the samples by that",
             )
+
+
+def _numbered(later_phases: Iterable[int]) -> Sizes:
+    return Sizes.of({first: nth for nth, first in enumerate([0, *later_phases], 1)})
 
 
 def _split_phases(phases: Mapping[int, Build]) -> tuple[Build, dict[int, Build]]:

@@ -55,6 +55,11 @@ class Exported:
     def run_id(self) -> str:
         return self._metadata["spareline.run"]
 
+    @property
+    def is_torchtitans(self) -> bool:
+        """By the entries of the state that `SparelineTrainer` has."""
+        return {_PRIVATE + "lr_scheduler", _PRIVATE + "progress"} <= self._values.keys()
+
     def model(self, *, with_tied: bool = False) -> dict[str, Tensor]:
         """The model's tensors. A tied one has only its first name, unless `with_tied` is set."""
         names = {*self.tensors, *self._names}

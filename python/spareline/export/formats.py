@@ -3,6 +3,7 @@
 import json
 import warnings
 from collections.abc import Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -13,10 +14,28 @@ from torch import Tensor
 FILE_BYTES_MAX = 5 * 10**9
 
 
-def write_dcp(state: dict[str, Any], folder: Path) -> None:
+def write_dcp(
+    state: dict[str, Any], folder: Path, aliases: Mapping[str, str] | None = None
+) -> None:
+    """Each alias is a further name for an entry of `state`, which is stored once."""
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "torch.distributed is disabled")
-        dcp.save(state, checkpoint_id=folder, no_dist=True)
+        dcp.save(state, storage_writer=_Writer(folder, aliases or {}), no_dist=True)
+
+
+class _Writer(dcp.FileSystemWriter):
+    def __init__(self, folder: Path, aliases: Mapping[str, str]) -> None:
+        super().__init__(folder)
+        self._alias_of = {name: alias for alias, name in aliases.items()}
+
+    def finish(self, metadata: dcp.Metadata, results: list[list[Any]]) -> None:
+        further = []
+        for result in (it for each in results for it in each if it.index.fqn in self._alias_of):
+            alias = self._alias_of[result.index.fqn]
+            metadata.state_dict_metadata[alias] = metadata.state_dict_metadata[result.index.fqn]
+            metadata.planner_data[alias] = (alias,)
+            further.append(replace(result, index=replace(result.index, fqn=alias)))
+        super().finish(metadata, [*results, further])
 
 
 def write_safetensors(model: Mapping[str, Tensor], folder: Path, file_bytes_max: int) -> None:

@@ -16,6 +16,8 @@ Facts = list[tuple[str, str]]
 
 #: Begins the names of the settings that a run of an earlier release may lack.
 OPTIONAL = "the further arguments of "
+#: The setting that has the latest of a stream's `mixtures`.
+MIXTURE = OPTIONAL + "the data's mixture"
 _INITIAL = "the initial values of the state"
 
 

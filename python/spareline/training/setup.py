@@ -9,7 +9,7 @@ import torch
 from torch import nn
 from torch.optim import Optimizer
 
-from spareline.state.settings import Facts
+from spareline.state.settings import MIXTURE, Facts
 from spareline.state.shard import Content
 from spareline.state.state import State
 from spareline.training.update import Commit
@@ -78,6 +78,8 @@ class Setup:
                 named += [(f"{where}.{k}", _text(v)) for k, v in group.items() if "param" not in k]
         for name, content in state.extras.read().items():
             named.append((name, f"state with initial digest {content.digest():016x}"))
+        if (reading := state.resume_points.reading) is not None and reading.mixtures:
+            named.append((MIXTURE, reading.mixtures[-1][1]))
         return named + state.schedules.describe()
 
 

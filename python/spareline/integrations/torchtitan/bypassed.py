@@ -11,6 +11,7 @@ from types import FunctionType
 from typing import Any
 
 from torchtitan.components.checkpointer import CheckpointManager
+from torchtitan.components.checkpointer.torch_checkpointing import TorchCheckpointingManager
 from torchtitan.components.optim.optim import GradientClipper, Optim
 from torchtitan.components.optim.optimizer import OptimizersContainer
 from torchtitan.trainer import Trainer
@@ -29,10 +30,11 @@ _OF_ENGINE = """
 """
 _OF_OPTIM = "zero_grad"
 _OF_OPTIMIZERS = "zero_grad _build_param_group _log_optimizer _validate_params _post_init"
-_OF_CHECKPOINTER = """
+_OF_LOADING = """
     close _close load _load_checkpoint _states_to_load _find_load_step _parse_step
-    _is_resumable_checkpoint _flattened_model_states_sd _save_last_step dcp_save
+    _is_resumable_checkpoint _is_hf_checkpoint
 """
+_OF_CHECKPOINTER = _OF_LOADING + "_flattened_model_states_sd _save_last_step dcp_save"
 _IN_UPDATE = (
     "Spareline clips the gradient and steps the optimizers itself, so move that code to the "
     "trainer's on_step, or to a hook of the optimizers inside the container"
@@ -74,7 +76,10 @@ def check(trainer: Trainer) -> None:
         ("optim.gradient_clipper", engine.optim.gradient_clipper, GradientClipper, ""),
     ]
     if (checkpointer := getattr(engine, "checkpointer", None)) is not None:
-        parts.append(("checkpointer", checkpointer, CheckpointManager, _OF_CHECKPOINTER))
+        if isinstance(checkpointer, CheckpointManager):
+            parts.append(("checkpointer", checkpointer, CheckpointManager, _OF_CHECKPOINTER))
+        else:
+            parts.append(("checkpointer", checkpointer, TorchCheckpointingManager, _OF_LOADING))
         for name in sorted(checkpointer.states.keys() - _SAVED_BY_TORCHTITAN):
             raise refusal(f"the checkpointer's state {name!r} would not be saved", _IN_STATE)
     for where, part, standard, called in parts:

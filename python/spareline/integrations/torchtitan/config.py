@@ -6,6 +6,7 @@ from typing import Any
 
 from torchtitan.components import data
 from torchtitan.components.checkpointer import CheckpointManager
+from torchtitan.components.checkpointer.torch_checkpointing import TorchCheckpointingManager
 from torchtitan.components.data.collators import TextCollator
 from torchtitan.components.data.text_datasets import TextProcessor
 from torchtitan.distributed.cuda_graph import cuda_graphs_supported
@@ -151,7 +152,16 @@ def for_one_group(config: Trainer.Config, groups: int, run_seed: int) -> None:
                 "Spareline's checkpoints replace those of checkpointer.interval, so torchtitan "
                 "only loads the first checkpoint and exports the final weights"
             )
-        checkpointer.keep_latest_k, checkpointer.async_mode = 0, "disabled"
+        if not (checkpointer.load_only or checkpointer.last_save_model_only):
+            _log.warning(
+                "torchtitan's last checkpoint will have all but the data loaders' states; for one "
+                "that has those too, use `python -m spareline.convert torchtitan`"
+            )
+        checkpointer.keep_latest_k = 0
+        if isinstance(checkpointer, CheckpointManager.Config):
+            checkpointer.async_mode = "disabled"
+        else:
+            checkpointer.load_only = True  # To save, it needs a store that proxies do not have.
 
 
 def _needs_native_groups(config: Trainer.Config) -> Iterator[str]:
@@ -225,11 +235,11 @@ def _unsupported_in_update(optim: Any) -> Iterator[tuple[str, str, str]]:
 
 
 def _unsupported_in_checkpointer(checkpointer: Any) -> Iterator[tuple[str, str, str]]:
-    if not issubclass(checkpointer._owner, CheckpointManager):
+    if not issubclass(checkpointer._owner, CheckpointManager | TorchCheckpointingManager):
         yield (
             f"the {checkpointer._owner.__name__} at checkpointer",
-            "the final weights are exported through CheckpointManager",
-            "use CheckpointManager.Config",
+            "Spareline does not know where it keeps the loaders' states",
+            "use CheckpointManager.Config or TorchCheckpointingManager.Config",
         )
     begins_whole = checkpointer.load_step > 0 or not checkpointer.initial_load_model_only
     if checkpointer.exclude_from_loading and not begins_whole:
@@ -250,10 +260,4 @@ def _unsupported_in_checkpointer(checkpointer: Any) -> Iterator[tuple[str, str, 
             "checkpointer.purge_exempt",
             "it would not keep any of Spareline's checkpoints",
             "set it to None, and set the run's pin_checkpoint_every_steps",
-        )
-    if not (checkpointer.last_save_model_only or checkpointer.load_only):
-        yield (
-            "checkpointer.last_save_model_only=False",
-            "the optimizer and the data positions are saved in Spareline's own checkpoints",
-            "set it to True, and convert those with `python -m spareline.convert torchtitan`",
         )

@@ -4,6 +4,7 @@ torchtitan builds one loader for a fixed data-parallel rank. Here the rank in th
 `group * ranks + rank`, as it is with `dp_replicate`, and a host's group can change.
 """
 
+import json
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import closing, suppress
@@ -15,7 +16,9 @@ from torchtitan.components.data.loader import BaseDataLoader, DataloaderExhauste
 from torchtitan.components.data.types import TrainingMicrobatch
 from torchtitan.config import Configurable
 
-from spareline.data.stream import Stream, StreamShard
+from spareline.data.stream import Mixtures, Stream, StreamShard
+from spareline.integrations.torchtitan.mixtures import weights_of, with_weights
+from spareline.integrations.torchtitan.source_places import PlaceKeepingLoader, plain_state
 
 #: One rank's microbatches for one step.
 StepData = list[TrainingMicrobatch]
@@ -47,14 +50,16 @@ class GroupLoaders(Configurable):  # type: ignore[misc]
         load: Load | None = None,
         phases: Mapping[int, BaseDataLoader.Config] | None = None,
         shards: int | None = None,
+        mixtures: Mapping[int, str] | None = None,
     ) -> Stream:
         """A loader that runs out ends the run, as it does in plain torchtitan.
 
         With `load`, the loaders go on from a checkpoint. `phases` has later ones, by first batch.
+        `mixtures` has the weights that the first one has had.
         """
         epochs = None if getattr(self._config, "repeat", False) else 1
         configs = {0: self._config, **(phases or {})}
-        return Stream(
+        stream = Stream(
             {first: partial(self._open, config) for first, config in configs.items()},
             epochs=epochs,
             microbatches=microbatches,
@@ -62,6 +67,9 @@ class GroupLoaders(Configurable):  # type: ignore[misc]
             start=None if load is None else self._start_from(load),
             shards=shards,
         )
+        if weights := weights_of(self._config):
+            stream.mixtures = Mixtures(mixtures or {0: json.dumps(weights)}, self._open_mixture)
+        return stream
 
     def take_loading_times(self) -> list[float]:
         """The seconds that each microbatch has taken since the last call."""
@@ -81,15 +89,24 @@ class GroupLoaders(Configurable):  # type: ignore[misc]
             new = {}
             for index in range(rank, first.count, ranks):
                 with closing(self._open(self._config, replace(first, index=index))) as loader:
-                    new[index] = loader.state_dict()
+                    new[index] = plain_state(loader.state_dict())
             load(merged := {key: it for state in new.values() for key, it in state.items()})
             return {index: {key: merged[key] for key in state} for index, state in new.items()}
 
         return lambda shard: (0, states(replace(shard, index=rank))[shard.index])
 
-    def _open(self, config: BaseDataLoader.Config, shard: StreamShard) -> "_TimedLoader":
-        place = {"dp_rank": shard.index, "dp_world_size": shard.count}
-        return _TimedLoader(config.build(**place, **self._arguments), self._loading_s)
+    def _open_mixture(self, weights: str, shard: StreamShard) -> "_TimedLoader":
+        return self._open(with_weights(self._config, weights), shard, takes_over=True)
+
+    def _open(
+        self, config: BaseDataLoader.Config, shard: StreamShard, *, takes_over: bool = False
+    ) -> "_TimedLoader":
+        arguments = {"dp_rank": shard.index, "dp_world_size": shard.count, **self._arguments}
+        if weights_of(config):
+            loader = PlaceKeepingLoader(config, arguments, takes_over=takes_over)
+        else:
+            loader = config.build(**arguments)
+        return _TimedLoader(loader, self._loading_s)
 
 
 class _TimedLoader:

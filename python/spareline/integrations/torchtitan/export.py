@@ -1,14 +1,18 @@
 """The final weights in torchtitan's format, in a folder that only one run ever writes."""
 
 import os
+from dataclasses import fields
+from typing import Any
 
 import fsspec
 import torch.distributed as dist
-from torchtitan.components.checkpointer import CheckpointManager
+from torchtitan.components.checkpointer import BaseCheckpointManager, CheckpointManager
 from torchtitan.tools import filesystem
+from torchtitan.training_engine import TrainingEngine
 
 from spareline.errors import refusal
 from spareline.integrations.files import sync
+from spareline.integrations.hooks import replaced
 
 #: The file in an export that has the id of its run.
 OWNER = "spareline-run"
@@ -52,11 +56,11 @@ class Export:
             with fsspec.open(filesystem.join(draft, OWNER), "w", expand=False) as file:
                 file.write(self._run_id)
         dist.barrier()
-        folder, self._checkpointer.folder = self._checkpointer.folder, drafts
-        try:
-            self._checkpointer.save(step, last_step=True)
-        finally:
-            self._checkpointer.folder = folder
+        checkpointer = self._checkpointer
+        # One group does not know where the others are in their data.
+        states = {name: it for name, it in checkpointer.states.items() if name != "dataloader"}
+        with replaced(checkpointer, "folder", drafts), replaced(checkpointer, "states", states):
+            checkpointer.save(step, last_step=True)
         dist.barrier()
         sync(draft)
         dist.barrier()
@@ -70,6 +74,23 @@ class Export:
             sync(target)
             filesystem.rmtree(drafts)
         dist.barrier()
+
+
+def last_checkpointer(engine: TrainingEngine, config: Any) -> CheckpointManager:
+    """Saves in the format of `CheckpointManager`, whichever kind the recipe's `config` names."""
+    own = engine.checkpointer
+    if not isinstance(own, CheckpointManager):
+        shared = {it.name: getattr(config, it.name) for it in fields(BaseCheckpointManager.Config)}
+        return CheckpointManager.Config(**shared | {"keep_latest_k": 0}).build(
+            model_parts=engine.model_parts,
+            optimizers=engine.optim.optimizers,
+            lr_schedulers=engine.optim.lr_schedulers,
+            ema=None,
+            extra_states={"train_state": engine},
+            sd_adapter=own.sd_adapter,
+            base_folder=engine.output_dir,
+        )
+    return own
 
 
 def _of_step(folder: str, step: int) -> str:

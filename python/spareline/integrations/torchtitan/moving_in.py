@@ -7,12 +7,19 @@ become the start of the run's stream, and only the hosts that build step 0 read 
 import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any
 
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from torch import nn
+from torch_checkpointing.metadata_serialization import (
+    METADATA_FILE_NAME,
+    TorchDistributedMetadataFormat,
+)
+from torch_checkpointing.storage.filesystem import LocalFileSystemStorageConfig
+from torchtitan.components.checkpointer import CheckpointManager
 from torchtitan.tools import filesystem
 from torchtitan.training_engine import TrainingEngine
 
@@ -22,6 +29,10 @@ from spareline.integrations.torchtitan.export import owner_of
 
 _LOADER = "dataloader"
 _BESIDE_THE_MODEL = ("optimizer.", "lr_scheduler.", "dataloader.", "train_state.", "ema.")
+_MUST_FIT = (
+    "it must be whole, and have the recipe's model and optimizer; its data loaders also need as "
+    "many data-parallel ranks as all groups have together, or as data_shards"
+)
 
 
 def load(engine: TrainingEngine, run_id: str) -> str | None:
@@ -41,7 +52,7 @@ def load(engine: TrainingEngine, run_id: str) -> str | None:
         nonlocal with_loaders
         with_loaders = folder if _LOADER in states else None
         if states.keys() - {"model"}:
-            _check_checkpoint(folder, engine.model_config)
+            _check_checkpoint(checkpointer, folder, engine.model_config)
         with _naming_the_cause(folder):
             load_states({k: it for k, it in states.items() if k != _LOADER}, folder, **formats)
 
@@ -57,10 +68,18 @@ def load(engine: TrainingEngine, run_id: str) -> str | None:
     return with_loaders
 
 
-def read_loader_states(folder: str, states: dict[str, Any]) -> None:
+def read_loader_states(checkpointer: Any, folder: str, states: dict[str, Any]) -> None:
     """Fills what the `state_dict` of new loaders has given."""
-    with _naming_the_cause(folder):
-        _read({_LOADER: states}, folder)
+    if isinstance(checkpointer, CheckpointManager):
+        with _naming_the_cause(folder):
+            return _read({_LOADER: states}, folder)
+    # `torch_checkpointing` has a file for each rank of the whole job.
+    saved: dict[str, Any] = {}
+    for file in sorted(Path(folder).glob(f"{_LOADER}_*.pt")):
+        saved |= torch.load(file, weights_only=False)
+    for name in sorted(states.keys() - saved.keys()):
+        raise refusal(f"{folder} has no state `{name}` of a data loader", _MUST_FIT)
+    states.update({name: saved[name] for name in states})
 
 
 def whole_model(config: Any) -> nn.Module:
@@ -70,27 +89,39 @@ def whole_model(config: Any) -> nn.Module:
     return model
 
 
-def _check_checkpoint(folder: str, model_config: Any) -> None:
+def _check_checkpoint(checkpointer: Any, folder: str, model_config: Any) -> None:
     """torchtitan itself would load the first layers of a deeper model."""
-    if not filesystem.isfile(filesystem.join(folder, ".metadata")):
+    is_dcp = isinstance(checkpointer, CheckpointManager)
+    index = ".metadata" if is_dcp else METADATA_FILE_NAME
+    if not filesystem.isfile(filesystem.join(folder, index)):
         raise refusal(
-            f"{folder} has no .metadata, so it is half-written or is no checkpoint",
-            "name the folder of a step that torchtitan has finished saving",
+            f"{folder} has no {index}, so it is half-written or is no checkpoint",
+            f"name the folder of a step that a {type(checkpointer).__name__} has finished saving",
         )
     if dist.get_rank() != 0:
         return
-    planner = dcp.DefaultLoadPlanner()
-    with _naming_the_cause(folder):
-        _read({}, folder, planner)
-    assert planner.metadata is not None
-    saved = {
-        it for it in planner.metadata.state_dict_metadata if not it.startswith(_BESIDE_THE_MODEL)
-    }
+    saved = _names_in_dcp(folder) if is_dcp else _names_in_torch_checkpointing(folder)
     for name in sorted(saved - whole_model(model_config).state_dict().keys()):
         raise refusal(
             f"{folder} has `{name}`, which the recipe's model lacks",
             "use the recipe that has saved this checkpoint",
         )
+
+
+def _names_in_dcp(folder: str) -> set[str]:
+    planner = dcp.DefaultLoadPlanner()
+    with _naming_the_cause(folder):
+        _read({}, folder, planner)
+    assert planner.metadata is not None
+    return {
+        it for it in planner.metadata.state_dict_metadata if not it.startswith(_BESIDE_THE_MODEL)
+    }
+
+
+def _names_in_torch_checkpointing(folder: str) -> set[str]:
+    storage = LocalFileSystemStorageConfig().create_storage()
+    items = TorchDistributedMetadataFormat.maybe_load(Path(folder), storage).metadata
+    return {".".join(map(str, path)) for path in items["model"].nested_path_to_metadata}
 
 
 def _read(state: dict[str, Any], folder: str, planner: dcp.LoadPlanner | None = None) -> None:
@@ -107,6 +138,5 @@ def _naming_the_cause(folder: str) -> Iterator[None]:
         cause, _ = next(iter(error.failures.values()))
         raise refusal(
             f"cannot load torchtitan's checkpoint {folder}: {type(cause).__name__}: {cause}",
-            "it must be whole, and have the recipe's model and optimizer; its data loaders also "
-            "need as many data-parallel ranks as all groups have together, or as data_shards",
+            _MUST_FIT,
         ) from None

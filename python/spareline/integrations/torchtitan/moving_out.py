@@ -27,6 +27,7 @@ from spareline.integrations.torchtitan.data import GroupLoaders
 from spareline.integrations.torchtitan.export import OWNER
 from spareline.integrations.torchtitan.moving_in import whole_model
 from spareline.integrations.torchtitan.phases import loaders_of
+from spareline.integrations.torchtitan.source_places import plain_state, repeats_in_plain
 
 _WEIGHTS = (".safetensors", ".safetensors.index.json", ".bin", ".bin.index.json", ".pth", ".pt")
 
@@ -34,11 +35,14 @@ _WEIGHTS = (".safetensors", ".safetensors.index.json", ".bin", ".bin.index.json"
 _reading: tuple[Trainer.Config, EarlierData]
 
 
-def write_checkpoint(recipe: Trainer.Config, export: str | Path, folder: str | Path) -> None:
+def write_checkpoint(
+    recipe: Trainer.Config, export: str | Path, folder: str | Path, *, accept_repeats: int = 0
+) -> None:
     """Writes the full checkpoint from which plain torchtitan resumes with this recipe.
 
     torchtitan keeps a state for each rank's loader. So every shard goes on exactly where it was,
-    even if faults have left the shards at different places.
+    even if faults have left the shards at different places. A map-style mixture whose weights have
+    changed cannot, and is refused if it would repeat more than `accept_repeats` documents.
     """
     recipe, exported = _with_overrides(recipe), Exported(export)
     updates, data = exported.progress()
@@ -53,7 +57,7 @@ def write_checkpoint(recipe: Trainer.Config, export: str | Path, folder: str | P
             "optimizer": _optimizer_state(exported),
             "lr_scheduler": schedule,
             "train_state": {"step": updates, "ntokens_seen": tokens},
-            "dataloader": _loader_states(recipe, data),
+            "dataloader": _loader_states(recipe, data, accept_repeats),
         }
         write_dcp(state | exported.model(with_tied=True) | exported.extra_states(), draft)
         (draft / OWNER).write_text(exported.run_id)
@@ -106,7 +110,7 @@ def _optimizer_state(exported: Exported) -> dict[str, Any]:
     for name in (it for it in flat if "spareline_" in it):
         raise refusal(
             f"the optimizer's `{name}` is quantized or belongs to one rank's part of a parameter",
-            "convert only the weights, with `convert dcp --model-key ''`",
+            "convert only the weights, with `convert dcp`",
         )
     for group in exported.param_groups():
         values = {k: it for k, it in group.items() if k not in ("param_names", "capturable")}
@@ -116,14 +120,23 @@ def _optimizer_state(exported: Exported) -> dict[str, Any]:
     return flat
 
 
-def _loader_states(recipe: Trainer.Config, data: EarlierData) -> dict[str, Any]:
+def _loader_states(
+    recipe: Trainer.Config, data: EarlierData, accept_repeats: int
+) -> dict[str, Any]:
     """Each shard is read from its latest resume point, some steps before the checkpoint."""
     shards = range(data.last_deal()[0].groups * len(data.points))
     workers = min(len(shards), len(os.sched_getaffinity(0)))
     # A recipe may hold functions, which only a fork can hand over.
     context = multiprocessing.get_context("fork")
     with ProcessPoolExecutor(workers, context, _begin_reading, (recipe, data)) as pool:
-        return {key: it for state in pool.map(_loader_state, shards) for key, it in state.items()}
+        states = [it for of_rank in pool.map(_states_of_rank, shards) for it in of_rank]
+    if (repeats := sum(map(repeats_in_plain, states))) > accept_repeats:
+        raise refusal(
+            "the weights of a mixture have changed, and torchtitan keeps no place in each of its "
+            f"sources, so it would repeat {repeats} documents and pass over as many",
+            f"to accept that, pass --accept-repeats {repeats}, or accept_repeats={repeats}",
+        )
+    return {key: it for state in states for key, it in plain_state(state).items()}
 
 
 def _begin_reading(recipe: Trainer.Config, data: EarlierData) -> None:
@@ -131,7 +144,7 @@ def _begin_reading(recipe: Trainer.Config, data: EarlierData) -> None:
     _reading = recipe, data
 
 
-def _loader_state(shard: int) -> Any:
+def _states_of_rank(shard: int) -> list[dict[str, Any]]:
     recipe, data = _reading
     group, rank = divmod(shard, ranks := len(data.points))
     points, (deal, used) = data.points[rank], data.last_deal()
@@ -152,4 +165,4 @@ def _loader_state(shard: int) -> Any:
         )
     batch = source.next_of(BatchId(0, 0, rank, 1, ranks, data.seed), deal, group, used[group])
     with closing(source):
-        return {key: it for each in source.readers_at(batch) for key, it in each.state().items()}
+        return [each.state() for each in source.readers_at(batch)]

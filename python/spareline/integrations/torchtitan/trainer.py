@@ -32,8 +32,9 @@ from spareline.integrations.torchtitan import bypassed, moving_in, phases
 from spareline.integrations.torchtitan import config as settings
 from spareline.integrations.torchtitan.data import GroupLoaders, Load, StepData
 from spareline.integrations.torchtitan.experts import LoadBalancing, aux_loss_metrics
-from spareline.integrations.torchtitan.export import Export
+from spareline.integrations.torchtitan.export import Export, last_checkpointer
 from spareline.integrations.torchtitan.graphs import Graphs, without_graph_of_update
+from spareline.integrations.torchtitan.mixtures import logged_mixtures
 from spareline.integrations.torchtitan.reporting import Reporter, without_writers
 from spareline.integrations.torchtitan.schedule import Schedule
 from spareline.parallel import replica_group
@@ -171,9 +172,11 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
             # A run without a ramp notes one number, as it always has.
             sizes = self._sizes if len(self._sizes) > 1 else self._microbatches
             later = phases.loaders_of(self._recipe)
-            stream = self.dataloader.stream(
-                sizes, self.num_pp_microbatches, load_loaders, later, self.config.data_shards
+            mixtures = logged_mixtures(
+                self._recipe.dataloader, self._progress["step"], min(later, default=None)
             )
+            together, shards = self.num_pp_microbatches, self.config.data_shards
+            stream = self.dataloader.stream(sizes, together, load_loaders, later, shards, mixtures)
             self.run.train(self.compute_step, stream, steps=self.config.training.steps)
             self._count_steps(self._progress["step"])
             self._export_final_weights()
@@ -277,12 +280,12 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         self._progress.update(step=engine.num_completed_steps, tokens_seen=tokens)
         if folder is None:  # The data begins anew, although the batches count on from the step.
             return (lambda _: None) if engine.num_completed_steps else None
-        return partial(moving_in.read_loader_states, folder)
+        return partial(moving_in.read_loader_states, engine.checkpointer, folder)
 
     def _plan_export(self) -> Export | None:
-        if self.config.checkpointer is None or self.config.checkpointer.load_only:
+        if (wanted := self._recipe.checkpointer) is None or wanted.load_only:
             return None
-        export = Export(self.engine.checkpointer, _run_id())
+        export = Export(last_checkpointer(self.engine, wanted), _run_id())
         export.check(self.config.training.steps)
         return export
 
