@@ -16,7 +16,7 @@ A replay runs no Python. So it passes neither autograd's hooks nor a process gro
 | A graph for each micro-batch | Guess that the script had meant to add | Refuse the second replay of a graph that overwrites. In plain PyTorch `grad` is left from the last step, so the same capture adds; here it is `None`. torchtitan's adapter allocates it first. |
 | Spareline's threads poll events during a capture | Pause each of them | Turn the global capture mode into the thread-local one, in one place. |
 | A graph inside an optimizer | Keep every address fixed through resyncs and rewinds | Copy what has moved back before the replay. |
-| The trainers' graph of the update | Capture Spareline's update | Make none. That update already steps plain local tensors, which spares most of what the graph would. Nobody has measured the rest. |
+| The trainers' graph of the update | Capture Spareline's update | At first none, since that update was thought to step plain local tensors already. It is now [captured](#the-graph-of-the-update). |
 | Which groups Megatron gets | Decide by its settings | Native ones by default, because a script makes its groups before its settings. |
 
 Reading the features' sources showed these, each of which would have given a wrong result without an error:
@@ -32,6 +32,21 @@ Running the features together showed three more, which ended with an error:
 - DTensor guesses a rank's GPU from its number, and a native group refuses a tensor on another GPU than its own. Its generator now uses the current GPU.
 
 torchtitan's DeepEP, HybridEP and asynchronous linear layers return their gradients through autograd. `dist_moe` adds to the gradient of the gathered weights in place, which FSDP2 then reduces as any other. The libraries behind them were not read.
+
+## The graph of the update
+
+The reason for making none was wrong. torchtitan's `AdamW` is a subclass, and a subclass never gets the prepared update, so each of its steps goes through DTensor's dispatch.
+
+| Option | Verdict |
+|---|---|
+| Let the trainer's own wrapper capture | It holds the clipping of one group's gradient and a collective, and a rank that catches up updates alone. |
+| Capture once, and copy what has moved back before each replay | That is how an optimizer's own graph is kept. It copies the whole gradient whenever the sum lies in another buffer, and must refuse a new weight decay. |
+| Keep each graph under a description of its inputs | Chosen. The description has the addresses and every plain value. A graph is made when one comes a second time, so a step that makes state is never captured, and nothing needs refusing. |
+
+The hooks run around the graph. Inside it they would run only in the step of the capture, which is another one on each host.
+
+The first test with Megatron made no graph at all. Its recipe has a schedule of the weight decay, which is a plain number, and which Megatron's own graph would have frozen. Such a run steps without a graph, and is warned.
+On the fake GPU a lone script, torchtitan and Megatron replay the graph in all but at most four updates of a process, and end with the plain weights. **What the graph gains has not been measured**, since only a real GPU can show that.
 
 ## Hangs that no hook sees
 

@@ -30,6 +30,18 @@ The export lacked the place in the data, which is in the manifest and not in the
 The plan was to refuse such an export for both trainers. But torchtitan saves a state for each rank's loader, which expresses it exactly, so only Megatron needs `accept_repeats`.
 It goes on from the group that is furthest behind, because a repeat can be counted and accepted, while a sample that is left out would never be trained on.
 
+## torchtitan's other checkpointer
+
+Muse Spark's three recipes have a `TorchCheckpointingManager` and ask for a full last checkpoint, and both were refused.
+That manager now loads, but does not save: its barrier needs the default process group's store, which proxies do not share. The last checkpoint is `CheckpointManager`'s.
+It has all but the loaders, since the main group knows only its own place in the data. Plain torchtitan then fails on the missing key, and does not begin the data anew in silence.
+
+## What cannot move out
+
+A user's case loads the whole of a two-group run into plain torchtitan with one rank, from `convert dcp`. Its weights now load: the converter gives each tensor a second name, and stores it once.
+The whole state cannot. torchtitan's loader refuses any state of another data-parallel size, its own included, and no state of one loader stands for the places of two.
+A made-up state would repeat samples without a word. `convert torchtitan` with two ranks is the way, or `exclude_from_loading=["dataloader"]` with one.
+
 ## What nearly went wrong
 
 - The natural target of a conversion is `checkpointer.folder`, from whose newest step every new process of the live run would then have built another step 0. A converted folder has the run's id, and that run passes over it.

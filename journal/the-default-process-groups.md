@@ -38,6 +38,19 @@ Native groups are the default where a step gains and a group's absence is cheap.
 `min_groups` belongs in that list, but it can be changed while a run lasts, and the old and new processes of a group would then choose differently. The manual names that case instead.
 The gain is a fifth of a point, and rests on assumptions. Native groups have still not run on a real GPU.
 
+## One kind for a job
+
+The last condition let a worker that was started by hand choose proxies beside a launcher's native groups, and the two kinds cannot form a group.
+
+| Option | Verdict |
+|---|---|
+| Drop that condition | Nothing would start the mates of a worker that was started by hand. |
+| Compare the kinds when a group meets | By then a native spare has had the leader end its healthy mates. |
+| Make the kind a fact of the run | A later job could not choose anew, and stored runs lack the fact. |
+| Send the choice with the script's digests, which the leader compares with those of the live hosts | Chosen. The odd worker is refused before it has a slot. |
+
+A worker says "proxies", "native" or "by the run", because it learns the number of groups only after it has joined. So a mixed start of a script that names its GPU is refused in a run of two groups too, where all would have had proxies. The error names the variable to set.
+
 ## Where a return's time goes
 
 On 48 machines a killed worker's group of four [stayed out for 18.9 s](the-third-table.md#faults-at-48-groups), or 6.3 steps. The same benchmark with three groups of two took 4.7 steps of 1.8 s:

@@ -27,7 +27,7 @@ def to_dcp(export: Path, folder: Path, *, model_key: str = "model") -> None:
     """Writes `{model_key: ..., "optimizer": {"state": ...}}`, with the names of `get_state_dict`.
 
     With an empty `model_key` the model's tensors are at the top level. That is where torchtitan
-    looks for them, so those of a torchtitan run are always there too.
+    looks for them, so they are there too if the export has the state of a torchtitan run.
     """
     exported, prefix = Exported(export), f"{model_key}." if model_key else ""
     model = exported.model(with_tied=True) | exported.extra_states()
