@@ -423,7 +423,12 @@ class Options:
         versions: str | None,
     ) -> Options: ...
     def ask_for_verdicts(
-        self, passed: dict[int, str], wanted: Sequence[int], offer_s: float | None, timeout_s: float
+        self,
+        passed: dict[int, str],
+        wanted: Sequence[int],
+        offer_s: float | None,
+        hold_s: float,
+        timeout_s: float,
     ) -> tuple[dict[int, str], int | None] | None: ...
     def listen_ip(self) -> str: ...
 

@@ -53,6 +53,15 @@ class Bench:
         assert log.endswith("warm\n"), log
         return self.passes(host)
 
+    def begin_second_pass(self) -> str:
+        """Starts a process with long passes, which then waits for `release`."""
+        host = self.start(first_s=0.6)
+        assert wait(lambda: self.passes(host) == 2, 120), self.nodes.log(host)
+        return host
+
+    def release(self, host: str) -> None:
+        (self.lab.dir / host / "go").touch()
+
     def warm_up(self) -> int | str:
         return self.outcome(self.start())
 
@@ -88,6 +97,25 @@ def test_noise_is_believed_once_two_processes_have_found_it(lab):
     bench = Bench(lab, {"leaves": True, "noisy": True})
     first, second, third = (bench.warm_up() for _ in range(3))
     assert (first > ALL_PASSES, 2 < second <= 5, third) == (True, True, 1)
+
+
+def test_another_check_runs_while_the_first_group_repeats_its_pass(lab):
+    bench = Bench(lab, {"leaves": True})
+    lead, follower = bench.begin_second_pass(), bench.begin_second_pass()
+    bench.release(follower)
+    assert wait(lambda: bench.passes(follower) == 3, 60)
+    bench.release(lead)
+    assert bench.outcome(follower) < ALL_PASSES
+    assert bench.passes(follower) + bench.outcome(lead) > ALL_PASSES
+
+
+def test_a_repeat_that_follows_another_check_acquits_no_script(lab):
+    """The follower's fourth pass is like its first, since the value has come round."""
+    bench = Bench(lab, {"leaves": True, "alternates": True})
+    lead, follower = bench.begin_second_pass(), bench.begin_second_pass()
+    for host, words in (lead, "gradients that differ"), (follower, "must start over"):
+        bench.release(host)
+        assert bench.nodes.processes[host].wait(120) and words in bench.nodes.log(host)
 
 
 def test_each_process_runs_a_second_pass_that_compiles(lab):

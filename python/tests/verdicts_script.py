@@ -4,6 +4,7 @@ import json
 import os
 import secrets
 import sys
+import time
 from pathlib import Path
 
 import torch
@@ -34,16 +35,28 @@ if SETTINGS.get("leaves"):
     spareline.run.Connection = lambda *_: sys.exit("warm")
 if SETTINGS.get("compiles"):
     doubled = torch.compile(lambda x, *_: 2 * x, backend="eager")
-spareline.host_local("seen")
+spareline.host_local("seen", "wait_in_pass")
 seen = []
+
+
+def wait_in_pass() -> None:
+    """The first pass is long, and a later one lasts until the test lets this process go on."""
+    time.sleep(0 if seen else SETTINGS["first_s"])
+    while seen and not (FOLDER / "go").exists():
+        time.sleep(0.01)
+
 
 # The batches have no tensors, so only passes show whether the groups get different data.
 for group in run.batches(lambda batch_id: batch_id.group, steps=SETTINGS.get("steps")):
     if run.is_warmup_pass:
-        print("warm-up pass")
+        print("warm-up pass", flush=True)
+    if SETTINGS.get("first_s"):
+        wait_in_pass()
     loss = model(DATA[(group + run.current_step) % len(DATA)]).square().sum()
     if SETTINGS.get("noisy"):
         loss = loss * (1 + secrets.randbelow(1 << 20) * 2**-30)
+    if SETTINGS.get("alternates"):
+        loss = loss * (1 + (len(seen) % 3 == 1))
     if SETTINGS.get("compiles"):
         doubled(torch.ones(2 if seen else (2, 2)))
     is_synced = SETTINGS.get("sync") or IS_ARGUMENT_SET or os.environ.get("SYNC")

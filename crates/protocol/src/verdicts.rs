@@ -21,6 +21,9 @@ pub struct VerdictRequest {
     pub wanted: Vec<Digest>,
     /// Set if it would run one of the wanted checks: the longest that this should take.
     pub offer: Option<Duration>,
+    /// The leader may hold its answer back for this long, until it has all wanted verdicts or a check
+    /// to hand out.
+    pub hold: Duration,
 }
 
 /// The leader's answer to a [`VerdictRequest`].

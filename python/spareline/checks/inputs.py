@@ -6,16 +6,12 @@ variable or service, so it is described where it ends up: in a value that the pa
 """
 
 import ast
-import hashlib
 import os
 import platform
 import sys
-import sysconfig
 from collections.abc import Collection, Iterable, Iterator
-from contextlib import suppress
 from enum import Enum
 from functools import partial
-from pathlib import Path
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any
 
@@ -28,9 +24,8 @@ from spareline import heuristics
 from spareline.checks.variables import COLLECTIONS, SCALARS, Search
 from spareline.data.fingerprint import checksum
 from spareline.heuristics import Check
-from spareline.source import job, script
+from spareline.source import job, libraries
 
-_STANDARD_LIBRARY = sysconfig.get_path("stdlib")
 # Of a value with more items in all, the first pass's gradient shows what the checks read.
 _ITEMS_MAX, _DEPTH_MAX = 1 << 16, 5
 _PLAIN = (*SCALARS, bytes, Enum, np.generic, torch.dtype, range)
@@ -40,16 +35,10 @@ def of_code(imported_before_pass: Collection[str]) -> list[object] | None:
     """`None` if a library was written after this process began, which may run its earlier code."""
     # What `torch.compile` imports and generates depends on what its cache holds.
     names = (it for it in list(sys.modules) if it in imported_before_pass or it[:6] != "torch.")
-    libraries = {name: file for name in names if (file := _library_file(name))}
-    if any(map(job.was_written_since_start, libraries.values())):
+    if (loaded := libraries.describe(names)) is None:
         return None
-    return [
-        job.identity(),
-        [check.value for check in Check if check.is_on],
-        sorted(heuristics.host_locals),
-        sorted((name, _contents(file)) for name, file in libraries.items()),
-        sorted(_installed()),
-    ]
+    checks = [check.value for check in Check if check.is_on]
+    return [job.identity(), checks, sorted(heuristics.host_locals), loaded]
 
 
 def of_machine(device: torch.device) -> list[object]:
@@ -148,28 +137,3 @@ class _Text:
                     with heuristics.unless_unreadable:
                         found[key] = owner[key]
         return {key: it for key, it in found.items() if key not in heuristics.host_locals}
-
-
-def _library_file(module: str) -> Path | None:
-    file = getattr(sys.modules.get(module), "__dict__", {}).get("__file__")
-    # A launcher writes its `sitecustomize` as it starts.
-    if not isinstance(file, str) or module == "sitecustomize" or script.is_scripts_own(module):
-        return None
-    is_standard = file.startswith(_STANDARD_LIBRARY) and "-packages/" not in file
-    return None if is_standard else Path(file)
-
-
-def _contents(file: Path) -> object:
-    """A compiled library may have gigabytes, so it goes by its size and its package's version."""
-    with suppress(OSError):
-        if file.suffix == ".py":
-            return hashlib.sha256(file.read_bytes()).digest()
-        return file.stat().st_size
-    return None
-
-
-def _installed() -> Iterator[str]:
-    """The names and versions of all packages, since a check's pass may import further ones."""
-    for folder in sys.path:
-        with suppress(OSError):
-            yield from (it for it in os.listdir(folder) if it.endswith(".dist-info"))

@@ -4,30 +4,24 @@ A *verdict* says that a check has passed, and the leader keeps it under a digest
 inputs. A refusal leaves none, so every process of a wrong script runs that check and is refused.
 Without a leader, a process runs all checks itself.
 
-All ranks of a group run a check together. So they have one verdict, and only rank 0 asks for it.
+All ranks of a group run a check together, so they have one verdict.
 """
 
-import logging
-import time
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator
 from contextlib import contextmanager
 from typing import Any
 from unittest.mock import patch
 
 import torch
 
-from spareline import heuristics, timeouts
+from spareline import heuristics
 from spareline.checks.probes import Probes
 from spareline.checks.requests import Passes, Tests
-from spareline.host import connection
+from spareline.host.verdicts import VerdictTable
 from spareline.state.digest import of_text
 
 #: A process waits for other groups' checks for this many of its passes, and then runs them itself.
 _PASSES_AWAITED = 4
-# All waiting groups together ask the leader at most this often.
-_POLL_S, _POLLS_PER_S = 0.05, 500
-
-_log = logging.getLogger(__name__)
 
 
 class Verdicts:
@@ -36,19 +30,23 @@ class Verdicts:
     ) -> None:
         """`other_batch` gives the checksum of `Batch.OTHER`."""
         self._probes, self._other_batch = probes, other_batch
-        self._may_ask, self._poll_s = rank == 0, max(_POLL_S, groups / _POLLS_PER_S)
-        #: The verdicts that the leader has yet to get.
-        self._passed: dict[int, str] = {}
-        self._has_leader = True
+        self.table = VerdictTable(probes.gather, lambda: probes.pass_s, rank=rank, groups=groups)
         #: Whether the check in progress has asked for `Batch.OTHER`.
         self.has_taken_other_batch = False
+        #: The key and the verdict of a check that this group has run on inputs that it expects.
+        self._early: dict[int, str | None] = {}
 
-    def look_up(self, keys: Sequence[int]) -> dict[int, str]:
-        return self._agree(self._ask(keys, None))[0]
+    @property
+    def patience_s(self) -> float:
+        return _PASSES_AWAITED * self._probes.pass_s
 
-    def add(self, key: int, verdict: str) -> None:
-        """It goes with the next question."""
-        self._passed[key] = verdict
+    def run_early(self, inputs: int, checks: Tests, before: Callable[[], None]) -> Passes[bool]:
+        """Runs a check if the leader hands one out. It counts only if `share` gets these inputs."""
+        keyed = _by_key(inputs, checks)
+        if (take := self.table.look_up(list(keyed), self.patience_s)[1]) is not None:
+            before()
+            self._early[take] = yield from self.run(keyed[take]())
+        return take is not None
 
     def share(self, inputs: int | None, checks: Tests) -> Passes[None]:
         """Ends once each check has a verdict. Without `inputs`, this group runs all of them."""
@@ -56,26 +54,25 @@ class Verdicts:
             for check in checks.values():
                 yield from check()
             return
-        missing = {of_text(f"{inputs} {name}"): check for name, check in checks.items()}
-        patience_s, waited_s = _PASSES_AWAITED * self._probes.pass_s, 0.0
+        missing, patience_s = _by_key(inputs, checks), self.patience_s
+        for key, passed in self._early.items():
+            if missing.pop(key, None) and passed is not None:
+                self.table.add(key, passed)
+        left_s = patience_s
         while missing:
-            known, take = self._ask(list(missing), patience_s)
-            if take is None and not (self._has_leader and waited_s + self._poll_s < patience_s):
-                take = next((it for it in missing if it not in known), None)
-            known, take = self._agree((known, take))
+            known, take = self.table.wait_for(list(missing), left_s, patience_s)
+            if take is None:
+                left_s, take = 0.0, next((it for it in missing if it not in known), None)
             for key, verdict in known.items():
                 check = missing.pop(key)
                 if not self.holds(verdict):
                     yield from check()
-            if take is not None:
-                if (passed := (yield from self.run(missing.pop(take)()))) is not None:
-                    self.add(take, passed)
-            elif missing:
-                time.sleep(self._poll_s)
-                waited_s += self._poll_s
-        if self._passed:
-            self._has_leader = True
-            self._ask([], None)
+            if (
+                take is not None
+                and (passed := (yield from self.run(missing.pop(take)()))) is not None
+            ):
+                self.table.add(take, passed)
+        self.table.flush()
 
     def run(self, passes: Passes[None]) -> Passes[str | None]:
         """Runs a check. Returns what `holds` needs, or `None` if each process must run it.
@@ -98,21 +95,9 @@ class Verdicts:
     def _checksum_of_other(self) -> str:
         return str(of_text(str(self._probes.gather(self._other_batch()))))
 
-    def _ask(self, keys: Sequence[int], offer_s: float | None) -> tuple[dict[int, str], int | None]:
-        if not (self._may_ask and self._has_leader):
-            return {}, None
-        timeout_s = min(max(self._probes.pass_s, timeouts.VERDICTS_S[0]), timeouts.VERDICTS_S[1])
-        answer = connection.host_options().ask_for_verdicts(self._passed, keys, offer_s, timeout_s)
-        if answer is None:
-            _log.info("no leader has answered, so this process runs all checks of the script")
-            self._has_leader = False
-            return {}, None
-        self._passed = {}
-        return answer
 
-    def _agree(self, ours: tuple[dict[int, str], int | None]) -> tuple[dict[int, str], int | None]:
-        known, take = self._probes.gather([list(ours[0].items()), ours[1]])[0]
-        return dict(known), take
+def _by_key(inputs: int, checks: Tests) -> dict[int, Callable[[], Passes[None]]]:
+    return {of_text(f"{inputs} {name}"): check for name, check in checks.items()}
 
 
 @contextmanager

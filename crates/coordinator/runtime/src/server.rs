@@ -153,6 +153,7 @@ async fn accept(
     inbox: Inbox,
     news: NewsIndex,
 ) {
+    let verdicts = admin::VerdictNews::default();
     for id in (0..).map(LinkId) {
         let (connection, inbox) = (listener.accept().await, inbox.clone());
         match connection.purpose {
@@ -162,7 +163,7 @@ async fn accept(
             }
             Purpose::Raft => drop(tokio::spawn(peers.clone().serve(connection, inbox))),
             Purpose::Admin | Purpose::Launcher => {
-                drop(tokio::spawn(admin::serve(connection, inbox, news.clone())));
+                drop(tokio::spawn(admin::serve(connection, inbox, news.clone(), verdicts.clone())));
             }
             // The listener has already refused the purposes that only a host serves.
             _ => {}

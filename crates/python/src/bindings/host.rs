@@ -89,6 +89,7 @@ impl Options {
         passed: BTreeMap<u64, String>,
         wanted: Vec<u64>,
         offer_s: Option<f64>,
+        hold_s: f64,
         timeout_s: f64,
     ) -> Option<(BTreeMap<u64, String>, Option<u64>)> {
         let duration = |seconds| Duration::try_from_secs_f64(seconds).unwrap_or_default();
@@ -96,8 +97,10 @@ impl Options {
             passed: passed.into_iter().map(|(key, text)| (Digest(key), text)).collect(),
             wanted: wanted.into_iter().map(Digest).collect(),
             offer: offer_s.map(duration),
+            hold: duration(hold_s),
         };
-        let ask = || spareline_cli::ask_for_verdicts(&self.0, request, duration(timeout_s));
+        let timeout = duration(hold_s + timeout_s);
+        let ask = || spareline_cli::ask_for_verdicts(&self.0, request, timeout);
         let answer = py.detach(ask)?;
         let known = answer.known.into_iter().map(|(key, text)| (key.0, text));
         Some((known.collect(), answer.take.map(|it| it.0)))

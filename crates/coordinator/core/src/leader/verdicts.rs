@@ -78,7 +78,7 @@ mod tests {
 
     fn passed(key: u64, text: &str) -> VerdictRequest {
         let (passed, wanted) = (vec![(Digest(key), text.into())], vec![Digest(key)]);
-        VerdictRequest { passed, wanted, offer: None }
+        VerdictRequest { passed, wanted, ..Default::default() }
     }
 
     #[test]
@@ -87,7 +87,7 @@ mod tests {
         checks.answer(Now::ZERO, passed(2, ""));
         let mut take = |now| {
             let wanted = [1, 2, 3].map(Digest).to_vec();
-            let request = VerdictRequest { passed: vec![], wanted, offer: Some(SECOND) };
+            let request = VerdictRequest { wanted, offer: Some(SECOND), ..Default::default() };
             checks.answer(now, request).take.map(|it| it.0)
         };
         assert_eq!([Now::ZERO; 5].map(&mut take), [Some(1), Some(3), Some(1), Some(3), None]);

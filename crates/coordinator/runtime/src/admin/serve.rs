@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use super::{
     end_news::NewsIndex,
     messages::{Addressee, AdminRequest, Reply},
+    verdict_news::VerdictNews,
 };
 use crate::{
     inbox::{Inbox, Input},
@@ -20,14 +21,17 @@ pub async fn serve(
     mut connection: Connection,
     inbox: Inbox,
     mut news: NewsIndex,
+    verdicts: VerdictNews,
 ) -> io::Result<()> {
     loop {
-        let (run, request) = connection.reader.recv().await?;
+        let (run, request): (Addressee, _) = connection.reader.recv().await?;
         let reply = if let AdminRequest::EndNews { after } = request {
             tokio::select! {
                 news = news.wait_for(|&index| index > after) => news.ok().map(|_| Reply::Done),
                 _hung_up = connection.reader.recv::<()>() => None,
             }
+        } else if let AdminRequest::Verdicts(it) = request {
+            verdicts.answer(it, |it| ask(&inbox, run.clone(), AdminRequest::Verdicts(it))).await
         } else if let (Some(own), AdminRequest::Command(it)) = (&connection.peer_machine, &request)
             && let Err(refusal) = machine_claims::check_command(own, &it.command)
         {
@@ -58,7 +62,7 @@ fn is_open_to_launchers(request: &AdminRequest) -> bool {
                     | Cordon { change: CheckFailed(_) | CheckPassed(_), .. }
             )
         }
-        _ => matches!(request, AdminRequest::Status(_) | AdminRequest::Verdicts(_)),
+        _ => matches!(request, AdminRequest::Status(_)),
     }
 }
 
