@@ -40,6 +40,8 @@ class StubRun:
         self.followed_up = 0
         #: If this is a list, it gets the sums, and the next host replays them from the start.
         self.sums: list[Bytes] | None = None
+        #: Whether that host computes the last of those steps again, to compare it with the log.
+        self.compares_last_step = False
 
     def rewind(self, earlier: "StubRun") -> None:
         """`earlier` is a copy of this run."""
@@ -115,14 +117,20 @@ class _Host:
     def _work(self, run: StubRun, steps: int) -> Generator[Task, Done, None]:
         yield Task.Prepare(0, 1, 1, 0, None, run.id)
         yield Task.Install(run.shards) if run.shards and not run.sums else Task.Seed()
+        members, is_finished = GroupMembers(0, 0, []), False
+        is_owed = run.is_owed and run.step > 0 and not run.is_at_rewind
         for step, total in enumerate(run.sums or [], 1):
             yield Task.Digest()
+            if is_compared := run.compares_last_step and step == run.step:
+                self.rosters.put(Roster((0, 0, step), ([Peer("127.0.0.1", 0)], 0), None, [], []))
+                yield Task.Compute(step, 0, step - 1, members, is_check=True)
             yield Task.Apply(step, Sum([total], 1), 0.0, True, False, False)
+            if is_compared and is_owed:
+                is_owed = False
+                assert isinstance((yield Task.Repeat(step, 0, members)), Done.Repeated)
         digest = (yield Task.Digest()).digest
         assert run.digest in (None, digest), "the state was not put together as it was saved"
-        members, is_finished = GroupMembers(0, 0, []), False
         unused = run.unused_steps
-        is_owed = run.is_owed and run.step > 0 and not run.is_at_rewind
         for step in range(run.step + 1 + unused, steps + 1 + unused):
             self.rosters.put(alone(step))
             compute = Task.Compute(step, 0, step - 1, members, unused_steps=unused)

@@ -64,6 +64,18 @@ def test_a_host_that_has_loaded_the_step_has_its_commit(stub, monkeypatch, step:
     assert train_with_a_body() == expected(*range(step, 5))
 
 
+@pytest.mark.parametrize("is_owed", [False, True])
+def test_the_pass_that_is_compared_with_the_log_gets_its_step_if_that_is_owed(
+    stub, monkeypatch, is_owed: bool
+):
+    stub.sums = []
+    with stopping_after(monkeypatch, stub, 2):
+        train_with_a_body()
+    stub.is_owed, stub.compares_last_step = is_owed, True
+    monkeypatch.delattr("spareline.training.extra_batches.ExtraBatches.pass_for")
+    assert train_with_a_body() == expected(*range(3 - is_owed, 5))
+
+
 def test_a_body_gets_no_commit_for_a_batch_that_a_later_round_has_left_out(stub, monkeypatch):
     """As when a group is evicted after its pass, and returns on trial in the same step."""
     next_task, exchange = stub_host._Host.next_task, Gradients.exchange

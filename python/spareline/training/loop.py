@@ -296,13 +296,15 @@ class Loop:
                     metrics = replace(metrics, stats=stats)
                     self._extra.note_sound(position.log_step, batch_id)
                     has_committed = self._hand_in(metrics) and self._tasks.await_commit()
+                    commit = None if has_committed else self._take_over_in_this_pass()
                 case Stage.DELIVER_COMMIT:
                     trainer.drop_gradient()
                     has_committed = self._tasks.await_commit()
                 case Stage.WARM_UP:
                     self._warmup.end_pass(metrics)
                 case Stage.TAKE_OVER:
-                    commit = self._takeover.end_pass()
+                    trainer.drop_gradient()
+                    commit = self._takeover.deliver()
                 case _:
                     trainer.drop_gradient()
         finally:
@@ -424,6 +426,28 @@ class Loop:
         self._stage = Stage.TAKE_OVER
         takes_pass = self._takeover.begin(step, unused_steps, self._held)
         return self._extra.pass_for(step - unused_steps, step) if takes_pass else None
+
+    def _take_over_in_this_pass(self) -> Commit | None:
+        """A replay ends with each group's own pass of its last step, to compare with the log.
+
+        That step's owner is gone, and its heir's body is then where a further pass would lead it.
+        """
+        task, trainer = self._task, self.trainer
+        assert isinstance(task, Task.Compute)
+        is_applied = trainer.commit is not None and trainer.commit.log_step == task.step
+        is_own_again = task.is_check and task.group == task.members.group
+        if (
+            not (is_applied and is_own_again)
+            or self.follow_up.on_takeover
+            or trainer.update.hook.put_off
+        ):
+            return None
+        repeat = self._tasks.serve()
+        if not (isinstance(repeat, Task.Repeat) and repeat.step == task.step):
+            return None
+        self._stage, self._task, self._tasks.waiting = Stage.TAKE_OVER, repeat, None
+        is_owed = self._takeover.begin(repeat.step, repeat.unused_steps, self._held)
+        return self._takeover.deliver() if is_owed else None
 
     def _rehearse_for_evaluation(self, task: Task.Compute) -> Pass | None:
         updates, sharding = task.step - task.unused_steps - 1, self.trainer.sharding

@@ -53,9 +53,8 @@ class Takeover:
         self._commit, position.script_step = trainer.commit_of(step, position.step), None
         return True
 
-    def end_pass(self) -> Commit | None:
+    def deliver(self) -> Commit | None:
         """The body has called `run.step`, which returns this."""
-        self._trainer.drop_gradient()
         self._begin_work()
         return self._commit
 
