@@ -72,7 +72,7 @@ class OneLaunchAtATime:
 
 def exchange(*, shares_launches: bool) -> None:
     reduction = OrderedExchange(SETTINGS, LANE, Allotment(HOSTS, range(HOSTS), ZONES, ZONES))
-    reduction._shares_launches = shares_launches
+    reduction._shares_launches, reduction._expects_early = shares_launches, False
     for index, bucket in reversed(list(enumerate(CUT.buckets))):
         reduction.send(index, [Offer([TENSORS[it] for it in bucket.members], None)], is_guess=True)
     reduction.finish_portions()

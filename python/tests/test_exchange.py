@@ -23,7 +23,7 @@ from torch import nn
 from conftest import NEEDS_GPU
 from spareline import RestartRequired, timeouts
 from spareline._native import Allotment, BadInputError, Bytes, Done, Peer, Roster, Sum
-from spareline.gradients import bucketing, mesh, messages, probe, transfer
+from spareline.gradients import averaging, bucketing, mesh, messages, probe, transfer
 from spareline.gradients.averaging import Gradients
 from spareline.gradients.lane import Lane as Collectives
 from spareline.gradients.passes import NativePacking, NativePasses, Passes
@@ -646,10 +646,9 @@ def test_any_bit_that_flips_in_a_block_is_sent_again(lane_of, workers, wire_dtyp
 def test_any_bit_that_flips_in_any_stage_is_sent_again(lane_of, wire_dtype, monkeypatch, caplog):
     monkeypatch.setattr(bucketing, "_BUCKET_FLOATS_MIN", 1 << 20)
     lane, workers = in_zones(lane_of, "pods in sites", wire_dtype=wire_dtype)
-    lane.connected_in = 0
-    for lane.generation in range(6):
+    for call in range(6):
         with monkeypatch.context() as patch:
-            flip_in_calls(patch, "all_to_all", [lane.generation], 0)
+            flip_in_calls(patch, "all_to_all", [call], 0)
             lane.run_step(workers=workers)
     assert caplog.text.count("damaged") == 6 * 4
 
@@ -660,6 +659,7 @@ def test_any_bit_that_flips_beside_an_early_report_withholds_a_vote(
     lane_of, wire_dtype, monkeypatch, caplog
 ):
     """The six hops of a portion and the receipts. The redo keeps the connections."""
+    monkeypatch.setattr(averaging, "_WARY_STEPS", 0)
     monkeypatch.setattr(bucketing, "_BUCKET_FLOATS_MIN", 1 << 20)
     lane, workers = in_zones(lane_of, "pods in sites", wire_dtype=wire_dtype)
     with_incarnations(lane).run_step(workers=workers)
@@ -691,6 +691,11 @@ def test_a_wrong_guess_that_is_sent_again_hides_no_damage_to_another_bucket(lane
     results = lane.exchange(lane.announce(), edit)
     assert len(lane.hosts[0].sends) == len(lane.hosts[0].gradients.bucketing.buckets) + 1
     assert isinstance(results[0], Done.Failed)
+    # Further damage costs no redo.
+    lane.generation += 1
+    lane.check(lane.exchange(lane.announce(), body=None))
+    flip_in_calls(monkeypatch, "all_to_all", [0], 0)
+    lane.run_step()
 
 
 @pytest.mark.parametrize("method", ["add", "pass_on", "note_received"])

@@ -33,6 +33,7 @@ class Header(NamedTuple, Generic[_Words]):
     places: _Words
     turns: _Words
     pauses: _Words
+    is_wary: _Words
     #: The checksum of the buffers that go with the host's first gradient.
     carried: _Words
     #: A `Word` for `link_speeds`.
@@ -52,7 +53,7 @@ def encoded_length(header: Header[Tensor], notes: list[Tensor]) -> int:
 
 def decode(headers: NDArray[np.int32], buckets: int) -> Header[NDArray[np.int32]]:
     """Those of all hosts at once. Each field has a row for each host."""
-    sizes = [*[buckets] * 4, 1, len(Word._fields)]
+    sizes = [*[buckets] * 4, 1, 1, len(Word._fields)]
     edges = [0, *accumulate(sizes), None]
     return Header(*(headers[:, start:stop] for start, stop in pairwise(edges)))
 
@@ -90,6 +91,7 @@ class Report:
                 headers.places.max(0).tolist(),
                 headers.turns.max(0).tolist(),
                 np.flatnonzero(headers.pauses.any(0)).tolist(),
+                bool(headers.is_wary.any()),
             ),
             has_overflowed=not (has_finite_notes and findings.is_finite),
             norm_squared=norm_squared,

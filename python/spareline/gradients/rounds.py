@@ -127,7 +127,7 @@ class Round:
             on_portion,
             roster.stripe,
             on_arrival,
-            is_first=self.is_first,
+            is_wary=self.is_first or self._schedule.is_wary,
         )
         lane.reach(self.reduction.partners)
         self._buffer, self._worker, self._host = settings.buffer, worker, host

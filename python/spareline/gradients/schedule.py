@@ -34,6 +34,8 @@ class Schedule:
     turns: Sequence[int]
     #: The buckets after which some host found its link idle when the next one came.
     pauses: Collection[int] = ()
+    #: Whether some host has lately seen damage, so that the report must follow the whole sum.
+    is_wary: bool = False
 
     def order(self) -> list[int]:
         indices = range(len(self.places))
