@@ -2,6 +2,8 @@
 
 import os
 import re
+import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
@@ -18,7 +20,7 @@ import shared_context_script
 from cluster import PATIENCE_S, Cluster, Machines, children, is_running
 from spareline import BatchId
 from spareline._native import Task
-from spareline.parallel.kinds import default_kind
+from spareline.parallel.kinds import choice_of, kind_in
 from spareline.parallel.native_group import NativeGroup
 from spareline.parallel.replica_group import ReplicaGroup
 from spareline.pytorch import torch_compat
@@ -154,7 +156,7 @@ def test_three_groups_on_gpus_are_native_by_default(cluster: Cluster, monkeypatc
 def test_proxies_are_the_default_where_a_restart_costs_more_or_gains_nothing(monkeypatch):
     def kind(ranks=2, groups=3, names_gpu=True, is_constant=False) -> type:
         slot = Task.Prepare(0, ranks, groups, 0, None, 0, is_constant=is_constant)
-        return default_kind(slot, names_gpu=names_gpu)
+        return kind_in(slot, choice_of(None, names_gpu=names_gpu))
 
     monkeypatch.setenv("SPARELINE_REPORTS", os.devnull)
     assert kind() is NativeGroup
@@ -279,3 +281,25 @@ def test_the_checks_see_native_collectives(cluster: Cluster, script: list, words
     cluster.launch("--groups 2 --hosts-per-group 2 --spares 0 --coordinators 1", *script)
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert words in cluster.output()
+
+
+def test_a_host_that_would_get_the_other_kind_is_refused_until_a_new_job(cluster, monkeypatch):
+    def launch() -> None:
+        options = "--groups 1 --hosts-per-group 2 --spares 0 --coordinators 1"
+        cluster.launch(options, *script)
+        cluster.train(groups=1, steps=1)
+
+    script = HERE / "mesh_script.py", cluster.out, "--layout=fsdp", "--steps=1000000"
+    launch()
+    of_run = Path(f"/proc/{cluster.pids()['h0']}/environ").read_text().split("\0")
+    own = {"SPARELINE_NAME": "by-hand", "SPARELINE_DIR": str(cluster.out / "by-hand")}
+    own |= dict(it.split("=", 1) for it in of_run if it.startswith("SPARELINE_COORDINATORS="))
+    monkeypatch.delenv("SPARELINE_PROCESS_GROUPS")
+    command = [sys.executable, *map(str, script)]
+    options = {"capture_output": True, "text": True, "timeout": PATIENCE_S}
+    refused = subprocess.run(command, env=os.environ | own, **options)
+    assert "another kind of process groups than h" in refused.stderr
+    cluster.train(groups=1, steps=1)
+    assert not cluster.events("fenced")
+    cluster.stop()
+    launch()

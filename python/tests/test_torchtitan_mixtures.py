@@ -105,7 +105,9 @@ def test_the_log_gives_the_earlier_weights_and_what_cannot_follow_is_refused(con
 def test_new_weights_hold_through_a_kill_a_blackout_and_a_run_from_the_store(cluster: Cluster):
     def launch(share: float, flags: str = "") -> None:
         shape = f"--groups {GROUPS} --spares 1 --coordinators 1 --set global_batch=constant"
-        cluster.launch(f"{shape} {flags}", SCRIPT, cluster.out, "weights", "llama", "none", share)
+        cluster.launch(
+            f"{shape} {flags}", SCRIPT, cluster.out, "weights", "llama", "none", str(share)
+        )
 
     def kill_and_stop() -> int:
         cluster.train(groups=GROUPS, steps=2)

@@ -38,6 +38,9 @@ pub enum Trait {
     Arguments,
     /// The files of settings that its arguments name. The script itself may write those.
     Files,
+    /// How it chooses between proxies and native process groups, if it has any. All live hosts
+    /// choose alike, because the two kinds cannot form a group.
+    ProcessGroups,
 }
 
 impl Script {
@@ -52,6 +55,12 @@ impl Script {
     /// Whether no host of `known` is like this one in that. Nothing differs from an unknown script.
     pub fn differs_in(&self, kind: Trait, known: &Self) -> bool {
         !known.traits.is_empty() && self.traits.difference(&known.traits).any(|it| it.0 == kind)
+    }
+
+    /// Whether both have process groups, and may get different kinds.
+    pub fn has_other_process_groups(&self, known: &Self) -> bool {
+        let has_any = known.traits.iter().any(|it| it.0 == Trait::ProcessGroups);
+        has_any && self.differs_in(Trait::ProcessGroups, known)
     }
 
     /// Whether this has other code than `known`.

@@ -82,13 +82,19 @@ class Connection:
         parameters: int,
         facts: list[tuple[str, str]],
         steps: int | None,
+        process_groups: int | None = None,
     ) -> None:
-        """A host that has no model yet passes no parameters and no facts."""
+        """A host that has no model yet passes no parameters and no facts.
+
+        The leader refuses one whose `process_groups` are not those of the live hosts.
+        """
         options = host_options()
         ip = _confine_torch_distributed(options.listen_ip())
         launcher.attach()
         self.store = StoreServer(ip, setting("CREDENTIALS"), _is_on("INSECURE_NETWORK"))
-        self.host = _native.Host(options, parameters, facts, steps, self.store.port, job.describe())
+        age_s, modules, traits = job.describe()
+        own = age_s, modules, traits if process_groups is None else [*traits, process_groups]
+        self.host = _native.Host(options, parameters, facts, steps, self.store.port, own)
         self._sigterm = signals.SigtermListener(self.host)
         output.outlive_reader()
         atexit.register(self.close)

@@ -4,6 +4,7 @@
 """
 
 import sys
+from enum import IntEnum
 from typing import Literal, get_args
 
 from spareline._native import Task
@@ -21,6 +22,14 @@ ProcessGroups = Literal["proxy", "native"]
 _NATIVE_GROUPS_MIN = 3
 
 
+class Choice(IntEnum):
+    """The log has these numbers."""
+
+    PROXY = 0
+    NATIVE = 1
+    BY_THE_RUN = 2
+
+
 def native_groups_for(feature: str) -> ProcessGroups:
     """For a trainer whose recipe has this feature, which no proxy can serve."""
     group = replica_group.current()
@@ -35,7 +44,7 @@ def native_groups_for(feature: str) -> ProcessGroups:
 
 
 def chosen_kind(wanted: str | None) -> type[ReplicaGroup] | None:
-    """`None` if the choice is left to `default_kind`."""
+    """`None` if the choice is left to `kind_in`."""
     process_groups = wanted or setting("PROCESS_GROUPS")
     if not process_groups:
         # Megatron's settings come later than its process groups, and most large ones need these.
@@ -52,12 +61,20 @@ def chosen_kind(wanted: str | None) -> type[ReplicaGroup] | None:
     return NativeGroup
 
 
-def default_kind(slot: Task.Prepare, *, names_gpu: bool) -> type[ReplicaGroup]:
+def choice_of(chosen: type[ReplicaGroup] | None, *, names_gpu: bool) -> Choice:
+    """All that this process adds to the decision. The leader admits only hosts that agree on it."""
+    if chosen is not None:
+        return Choice.NATIVE if chosen is NativeGroup else Choice.PROXY
+    is_possible = names_gpu and torch_compat.HAS_NATIVE_GROUPS and launcher.is_present()
+    return Choice.BY_THE_RUN if is_possible else Choice.PROXY
+
+
+def kind_in(slot: Task.Prepare, choice: Choice) -> type[ReplicaGroup]:
     """Native groups make a GPU's step quicker, and keep a broken group out for longer.
 
     All hosts must choose alike, so this goes only by settings that a run keeps for good.
     """
-    is_possible = names_gpu and torch_compat.HAS_NATIVE_GROUPS and launcher.is_present()
     # With a constant batch, each step takes two passes while a group is out.
     is_absence_cheap = slot.groups >= _NATIVE_GROUPS_MIN and not slot.is_constant
-    return NativeGroup if is_possible and is_absence_cheap and slot.ranks > 1 else ReplicaGroup
+    pays = choice is Choice.BY_THE_RUN and is_absence_cheap and slot.ranks > 1
+    return NativeGroup if pays or choice is Choice.NATIVE else ReplicaGroup

@@ -16,7 +16,7 @@ from spareline.gradients import ports, witness
 from spareline.host.connection import Connection
 from spareline.parallel import objects, replica_group
 from spareline.parallel.backends import Backends
-from spareline.parallel.kinds import ProcessGroups, chosen_kind, default_kind
+from spareline.parallel.kinds import ProcessGroups, choice_of, chosen_kind, kind_in
 from spareline.parallel.native_group import NativeGroup, default_gpu
 from spareline.process import launcher
 from spareline.process.environment import set_variables
@@ -87,7 +87,8 @@ def init_process_group(
     if uses_nccl and device is not None:
         # On a GPU that is still hung this never returns, so the host's slot goes to a spare.
         torch.ones(1, device=device).item()
-    connection = Connection(0, [], None)
+    choice = choice_of(kind, names_gpu=uses_nccl and device is not None)
+    connection = Connection(0, [], None, choice)
     # A spare waits here, so this is where it can be a witness.
     ports.serve(connection, torch.device("cpu"))
     if uses_nccl and torch.cuda.is_initialized():
@@ -102,8 +103,7 @@ def init_process_group(
             launcher.report("released")
         raise RunExit(ExitReason.RELEASED if is_released else ExitReason.NO_FINAL_WEIGHTS)
     _take_rank(connection, slot, is_rank_unread)
-    kind = kind or default_kind(slot, names_gpu=uses_nccl and device is not None)
-    group = kind(connection, slot, Backends.named(backend, timeout), device)
+    group = kind_in(slot, choice)(connection, slot, Backends.named(backend, timeout), device)
     replica_group.join(group)
     group.setup.watch = partial(SetupWatch, group)
     objects.authenticate(group)

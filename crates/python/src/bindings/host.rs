@@ -177,16 +177,19 @@ impl Host {
         facts: Vec<(String, String)>,
         last_step: Option<u64>,
         trainer_port: u16,
-        job: (f64, Vec<(String, u64)>, [u64; 3]),
+        job: (f64, Vec<(String, u64)>, Vec<u64>),
     ) -> PyResult<Self> {
         spareline_cli::log_by_environment().map_err(failure)?;
         super::stacks::prepare(py)?;
         let (age_s, modules, traits) = job;
-        let kinds = [Trait::Code, Trait::Arguments, Trait::Files];
+        let kinds = [Trait::Code, Trait::Arguments, Trait::Files, Trait::ProcessGroups];
         let modules = modules.into_iter().map(|(name, digest)| (name, Digest(digest))).collect();
         let job = HostJob {
             age: Duration::try_from_secs_f64(age_s).unwrap_or_default(),
-            script: Script { modules, traits: kinds.into_iter().zip(traits.map(Digest)).collect() },
+            script: Script {
+                modules,
+                traits: kinds.into_iter().zip(traits.into_iter().map(Digest)).collect(),
+            },
         };
         let options = host::Options {
             last_step: last_step.map(Step),

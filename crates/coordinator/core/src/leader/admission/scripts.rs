@@ -1,6 +1,6 @@
 //! Sees that all hosts run the same code. A job whose hosts have all gone may return with another.
 
-use spareline_protocol::{HostId, Notice, Refusal, RefusalKind, Timeouts};
+use spareline_protocol::{HostId, Notice, Refusal, RefusalKind, Script, Timeouts};
 
 use super::pending::{PendingJoin, PendingJoins, reject};
 use crate::{
@@ -25,19 +25,23 @@ pub(super) fn log_script(cx: &mut Context, joins: &mut PendingJoins) -> Option<E
     let (live, awaited) = (with(Presence::Alive), with(Presence::Awaited));
     // If hosts with several versions wait, the latest to come has the one that is meant.
     let latest = joins.values().max_by_key(|join| join.since)?.hello.job.as_ref();
-    if let Some(job) = latest.filter(|job| live.is_none() && job.script.is_changed_from(known)) {
+    let is_new = |it: &Script| it.is_changed_from(known) || it.has_other_process_groups(known);
+    if let Some(job) = latest.filter(|job| live.is_none() && is_new(&job.script)) {
         let entry = || Entry::Script { script: job.script.clone(), is_of_new_job: true };
         return awaited.is_none().then(entry);
     }
     let (mut merged, mut refused) = (known.clone(), Vec::new());
     for (PendingJoin { hello, since, .. }, script) in unknown {
-        match (script.edited_module(&merged), live) {
-            (None, _) => merged.merge(script.clone()),
-            // The hosts of a job that has lost power still seem alive for a while.
-            (Some(module), Some((_, other))) if now > *since + Timeouts::DUPLICATE_NAME => {
-                refused.push((hello.identity.peer.incarnation, edited(module, &other.name)));
-            }
-            (Some(_), _) => {}
+        let module = script.edited_module(&merged);
+        if module.is_none() && !script.has_other_process_groups(&merged) {
+            merged.merge(script.clone());
+        // The hosts of a job that has lost power still seem alive for a while.
+        } else if let Some((_, other)) = live.filter(|_| now > *since + Timeouts::DUPLICATE_NAME) {
+            let refusal = match module {
+                Some(module) => edited(module, &other.name),
+                None => other_process_groups(&other.name),
+            };
+            refused.push((hello.identity.peer.incarnation, refusal));
         }
     }
     for (incarnation, refusal) in refused {
@@ -67,6 +71,17 @@ fn edited(module: &str, other: &str) -> Refusal {
         "put the file back as it was; or, to train on with the new code, stop the run and start \
          all hosts again; if it is meant to differ among hosts, call \
          spareline.skip_checks(\"same-script\")",
+    )
+}
+
+fn other_process_groups(other: &str) -> Refusal {
+    Refusal::unavailable(
+        format!(
+            "this host may get another kind of process groups than {other}: only one of them has \
+             a launcher, or their SPARELINE_PROCESS_GROUPS differ"
+        ),
+        "start all hosts in the same way, or set SPARELINE_PROCESS_GROUPS for all of them, to \
+         \"proxy\" or to \"native\"",
     )
 }
 
