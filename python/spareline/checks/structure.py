@@ -40,7 +40,7 @@ class _Parts(ABC):
 
     def _list(self) -> None:
         self._modules = [it for it in self._model.modules() if not is_excluded(it)]
-        tables = (it for each in self._modules for it in type(self)._tables_of(each))
+        tables = (it for each in self._modules for it in self._tables_of(each))
         self._tables = Tables(it for it in tables if isinstance(it, dict))  # Not TorchScript's.
         self._tables.changed()
         # To hold the objects keeps new ones from getting their addresses.
@@ -59,7 +59,7 @@ class _Parts(ABC):
 class Structure(_Parts):
     """The tensors, and the modules' classes. Build it with the `Run`."""
 
-    _tables_of = torch_compat.tables_of_weights
+    _tables_of = staticmethod(torch_compat.tables_of_weights)
 
     def _parts(self) -> Iterator[tuple[str, Iterable[object]]]:
         shards = torch_compat.fsdp_shards(self._model)
@@ -89,7 +89,7 @@ class Structure(_Parts):
 class Wiring(_Parts):
     """The submodules and the hooks. Build it after the first pass."""
 
-    _tables_of = torch_compat.tables_of_wiring
+    _tables_of = staticmethod(torch_compat.tables_of_wiring)
 
     def _parts(self) -> Iterator[tuple[str, Iterable[object]]]:
         yield "modules", (it for each in self._modules for it in each.children())
