@@ -1,6 +1,6 @@
 //! A node's history: what it did, one JSON object a line, for the audit. No node ever reads it.
 //!
-//! A write blocks, so the file belongs on the node's own disk. An audit needs a history from its
+//! The file belongs on the node's own disk. An audit needs a history from its
 //! beginning, so one that is full ends with the event `truncated`, and takes no more.
 
 use std::{
@@ -12,17 +12,19 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use serde::{Serialize, Serializer};
 use spareline_protocol::{Digest, GroupId, GroupSet, Rank, Refusal, RestoreId, Step};
 
-use crate::{check_path, claim_file, make_folder};
+use crate::{WriteThread, check_path, claim_file, make_folder};
 
 /// The variable with the most MiB that a history may have. 0 turns it off.
 pub const HISTORY_LIMIT: &str = "SPARELINE_HISTORY_MIB";
 const MIB_MAX_BY_DEFAULT: u32 = 1024;
+/// Well below the silence for which a host is evicted.
+const PATIENCE: Duration = Duration::from_millis(100);
 const END_OF_TRUNCATED: &[u8] = b"\"event\":\"truncated\"}\n";
 
 /// A line of a history. `testing/drill/README.md` says when each is written.
@@ -101,7 +103,10 @@ pub struct ShardCopies {
 
 /// Appends to a history file. Clones share it. The default one writes nothing.
 #[derive(Clone, Debug, Default)]
-pub struct History(Option<Arc<Appender>>);
+pub struct History {
+    appender: Option<Arc<Appender>>,
+    thread: Option<Arc<WriteThread>>,
+}
 
 #[derive(Debug)]
 struct Appender {
@@ -142,12 +147,18 @@ impl History {
                 "pass a file that this user may write to as --history",
             )
         })?;
-        Ok(Self(Some(Arc::new(appender))))
+        Ok(Self { appender: Some(Arc::new(appender)), thread: None })
+    }
+
+    /// With a thread of its own, only [`Self::record`] blocks on a disk that hangs.
+    pub fn with_thread(self) -> io::Result<Self> {
+        let thread = self.is_kept().then(|| WriteThread::start("spareline-history", PATIENCE));
+        Ok(Self { thread: thread.transpose()?.map(Arc::new), ..self })
     }
 
     /// Whether anything is written, so that a caller can skip building a large event.
     pub fn is_kept(&self) -> bool {
-        self.0.as_ref().is_some_and(|it| it.room.load(Ordering::Relaxed) > 0)
+        self.appender.as_ref().is_some_and(|it| it.room.load(Ordering::Relaxed) > 0)
     }
 
     /// Writes an event that follows from the log entry at `index`.
@@ -155,7 +166,17 @@ impl History {
     /// When this returns the line is with the kernel, and outlives a SIGKILL. Call it *before*
     /// sending any vote or acknowledgement that depends on the event.
     pub fn record(&self, index: u64, event: Event) {
-        self.append(index, event);
+        self.append(None, index, event);
+    }
+
+    /// The same, but the line is sure to be with the kernel only after [`Self::settle`].
+    pub fn record_soon(&self, index: u64, event: Event) {
+        self.append(self.thread.as_deref(), index, event);
+    }
+
+    /// Waits for the lines that are on their way, unless the disk hangs.
+    pub fn settle(&self) {
+        self.thread.iter().for_each(|it| it.wait());
     }
 
     /// Writes a line that no promise depends on. `fields` must serialize as a map or a struct.
@@ -166,32 +187,47 @@ impl History {
             #[serde(flatten)]
             fields: F,
         }
-        self.append(index, Note { event, fields });
+        self.append(self.thread.as_deref(), index, Note { event, fields });
     }
 
-    fn append(&self, index: u64, event: impl Serialize) {
-        let Some(appender) = self.0.as_ref().filter(|_| self.is_kept()) else { return };
-        let bytes = appender.write(index, event);
-        let take = |room: u64| (room > 0).then(|| room.saturating_sub(bytes));
-        let had = appender.room.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take);
-        if had.is_ok_and(|room| room <= bytes) {
-            tracing::warn!("the history is full, and ends here; {HISTORY_LIMIT} sets its limit");
-            appender.write(index, Event::Truncated);
+    fn append(&self, thread: Option<&WriteThread>, index: u64, event: impl Serialize) {
+        let Some(appender) = self.appender.clone().filter(|_| self.is_kept()) else { return };
+        let line = line(index, event);
+        let write = move || appender.append(index, line);
+        match thread {
+            Some(thread) => thread.push(write),
+            None => write(),
         }
     }
 }
 
+fn line(index: u64, event: impl Serialize) -> serde_json::Result<Vec<u8>> {
+    serde_json::to_vec(&Line { t: unix_seconds(), index, event })
+}
+
 impl Appender {
+    fn append(&self, index: u64, text: serde_json::Result<Vec<u8>>) {
+        if self.room.load(Ordering::Relaxed) == 0 {
+            return;
+        }
+        let bytes = self.write(text);
+        let take = |room: u64| (room > 0).then(|| room.saturating_sub(bytes));
+        let had = self.room.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take);
+        if had.is_ok_and(|room| room <= bytes) {
+            tracing::warn!("the history is full, and ends here; {HISTORY_LIMIT} sets its limit");
+            self.write(line(index, Event::Truncated));
+        }
+    }
+
     /// Returns how many bytes it has written.
-    fn write(&self, index: u64, event: impl Serialize) -> u64 {
+    fn write(&self, text: serde_json::Result<Vec<u8>>) -> u64 {
         let was_torn = self.torn.swap(false, Ordering::Relaxed);
         let mut line = if was_torn { vec![b'\n'] } else { Vec::new() };
-        let written = serde_json::to_writer(&mut line, &Line { t: unix_seconds(), index, event })
-            .map_err(io::Error::from)
-            .and_then(|()| {
-                line.push(b'\n');
-                (&self.file).write_all(&line)
-            });
+        let written = text.map_err(io::Error::from).and_then(|text| {
+            line.extend(text);
+            line.push(b'\n');
+            (&self.file).write_all(&line)
+        });
         // Only the audit reads a history, so a failed write does not stop the run.
         let Err(error) = written else { return line.len() as u64 };
         self.torn.store(true, Ordering::Relaxed);

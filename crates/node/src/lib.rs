@@ -19,6 +19,7 @@ mod mounts;
 mod ownership;
 mod reports;
 mod signals;
+mod write_thread;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -35,6 +36,7 @@ pub use ownership::{
 };
 pub use reports::report_to_launcher;
 pub use signals::{StopSignal, StopSignals};
+pub use write_thread::WriteThread;
 
 /// How many files and sockets this process may have open, if there is a limit.
 pub fn open_files_limit() -> Option<u64> {

@@ -1,24 +1,38 @@
-"""Keeps `print` from raising once the reader of this process's output has gone.
+"""Keeps `print` from raising or blocking, either of which could leave no host with a state to save.
 
 A scheduler's SIGTERM also ends the `tee` in `python train.py | tee LOG`, perhaps before it reaches
-this process. An exception in `on_step` would then leave no host with a whole state to save.
+this process. And a launcher's log files are on a disk that may hang.
 """
 
+import atexit
 import io
 import os
+import stat
 import sys
 from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from spareline import _native
 from spareline.process import launcher
 
 
 def outlive_reader() -> None:
     for stream in sys.__stdout__, sys.__stderr__, sys.stdout, sys.stderr:
         buffer = getattr(stream, "buffer", None)
-        if isinstance(file := getattr(buffer, "raw", buffer), io.FileIO):
-            vars(file).setdefault("write", partial(_write, file.write, file))
+        file = getattr(buffer, "raw", buffer)
+        if not isinstance(file, io.FileIO) or file.closed or "write" in vars(file):
+            continue
+        write: Callable[[Any], int | None] = file.write
+        if stat.S_ISREG(os.fstat(file.fileno()).st_mode):
+            write = partial(_write_to_disk, _native.write_output, file)
+            atexit.unregister(_native.finish_output)
+            atexit.register(_native.finish_output)
+        vars(file)["write"] = partial(_write, write, file)
+
+
+def _write_to_disk(write: Callable[[int, bytes], int], file: io.FileIO, data: Any) -> int:
+    return write(file.fileno(), bytes(data))
 
 
 def _write(write: Callable[[Any], int | None], file: io.FileIO, data: Any) -> int | None:

@@ -9,6 +9,7 @@ mod host;
 mod identities;
 mod memory;
 mod notes;
+mod output;
 mod peer;
 mod privacy;
 mod roster;
@@ -53,6 +54,7 @@ mod _native {
         main,
         memory::Bytes,
         notes::{read_note, write_note},
+        output::{finish_output, write_output},
         peer::Peer,
         privacy::{Rendezvous, Tunnel, addresses_of, own_folder, stranger_at},
         roster::Roster,

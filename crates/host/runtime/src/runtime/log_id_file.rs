@@ -1,33 +1,46 @@
 //! The file in which a host keeps its run and the ID of the latest log entry that it acted on.
 //!
 //! Hosts show these IDs to coordinators, so that a coordinator whose disk has gone back in time
-//! notices. The record is far smaller than a sector and is overwritten in place, so a step pays for
-//! one `pwrite` and never waits for an `fsync`.
+//! notices. The record is far smaller than a sector and is overwritten in place, by a thread that
+//! nobody waits for. A kill can thus lose the latest record, as a power cut always could.
 
 use std::{
     fs::File,
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use bytes::Buf;
-use spareline_node::Hooks;
+use spareline_node::{Hooks, WriteThread};
 use spareline_protocol::{LogId, Refusal, RunId};
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::error::no_resources;
+
 const FILE_NAME: &str = "log_id";
 const RECORD_BYTES: usize = 32;
+/// How long a host that ends waits for its last record.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct LogIdFile {
-    file: Arc<File>,
-    hooks: Hooks,
+    disk: Arc<Disk>,
+    thread: WriteThread,
     remembered: Option<(RunId, LogId)>,
-    failing: bool,
-    sync_wanted: Arc<Notify>,
     _syncer: AbortOnDropHandle<()>,
+}
+
+struct Disk {
+    file: File,
+    hooks: Hooks,
+    is_failing: AtomicBool,
+    sync_wanted: Notify,
 }
 
 impl LogIdFile {
@@ -35,10 +48,10 @@ impl LogIdFile {
         let path = dir.join(FILE_NAME);
         let opened =
             File::options().read(true).write(true).create(true).truncate(false).open(&path);
-        let file = Arc::new(opened.map_err(|error| {
+        let file = opened.map_err(|error| {
             let cause = format!("cannot open {}: {error}", path.display());
             Refusal::new(cause, "pass a folder that this user may write to as --dir")
-        })?);
+        })?;
         let mut record = [0; RECORD_BYTES];
         let remembered = file.read_exact_at(&mut record, 0).ok().and_then(|()| {
             decode(record).or_else(|| {
@@ -46,13 +59,11 @@ impl LogIdFile {
                 None
             })
         });
-        let sync_wanted = Arc::new(Notify::new());
-        let syncer = AbortOnDropHandle::new(tokio::spawn(keep_synced(
-            file.clone(),
-            dir.into(),
-            sync_wanted.clone(),
-        )));
-        Ok(Self { file, hooks, remembered, failing: false, sync_wanted, _syncer: syncer })
+        let disk =
+            Arc::new(Disk { file, hooks, is_failing: false.into(), sync_wanted: Notify::new() });
+        let thread = WriteThread::start("spareline-id", PATIENCE).map_err(no_resources)?;
+        let syncer = AbortOnDropHandle::new(tokio::spawn(keep_synced(disk.clone(), dir.into())));
+        Ok(Self { disk, thread, remembered, _syncer: syncer })
     }
 
     pub fn remembered(&self) -> Option<(RunId, LogId)> {
@@ -71,30 +82,34 @@ impl LogIdFile {
         }
     }
 
-    /// A failed write is only logged, because a host with a bad disk can still train.
     fn write(&mut self, run: RunId, log_id: LogId, sync: bool) {
         self.remembered = Some((run, log_id));
-        let written =
-            self.hooks.check_disk().and_then(|()| self.file.write_all_at(&encode(run, log_id), 0));
-        match &written {
+        let disk = self.disk.clone();
+        self.thread.push(move || disk.write(&encode(run, log_id), sync));
+    }
+}
+
+impl Disk {
+    /// A failed write is only logged, because a host with a bad disk can still train.
+    fn write(&self, record: &[u8], sync: bool) {
+        let written = self.hooks.check_disk().and_then(|()| self.file.write_all_at(record, 0));
+        let was_failing = self.is_failing.swap(written.is_err(), Relaxed);
+        match written {
             Ok(()) if sync => self.sync_wanted.notify_one(),
-            Err(error) if !self.failing => {
-                tracing::warn!(%error, "cannot write to the data folder")
-            }
+            Err(error) if !was_failing => tracing::warn!(%error, "cannot write to the data folder"),
             _ => {}
         }
-        self.failing = written.is_err();
     }
 }
 
 /// Runs one sync at a time. Each sync covers all the writes before it.
-async fn keep_synced(file: Arc<File>, dir: PathBuf, wanted: Arc<Notify>) {
+async fn keep_synced(disk: Arc<Disk>, dir: PathBuf) {
     let mut unsynced_dir = Some(dir);
     loop {
-        wanted.notified().await;
-        let (file, dir) = (file.clone(), unsynced_dir.take());
+        disk.sync_wanted.notified().await;
+        let (disk, dir) = (disk.clone(), unsynced_dir.take());
         let sync = move || -> io::Result<()> {
-            file.sync_data()?;
+            disk.file.sync_data()?;
             dir.map_or(Ok(()), |dir| File::open(dir)?.sync_all())
         };
         if let Ok(Err(error)) = tokio::task::spawn_blocking(sync).await {
@@ -133,6 +148,7 @@ mod tests {
         assert_eq!(file.remembered(), None);
         file.join(RunId(9));
         file.remember(LOG_ID, false);
+        drop(file);
         open().join(RunId(9));
         assert_eq!(open().remembered(), Some((RunId(9), LOG_ID)));
     }

@@ -93,7 +93,8 @@ impl Runtime {
         let peer = Peer { incarnation, address, trainer_port: options.trainer_port };
 
         let folder = Folder::open(&options.dir, spareline_node::Owner::Host)?;
-        let history = History::open(options.history.as_deref())?;
+        let history =
+            History::open(options.history.as_deref())?.with_thread().map_err(no_resources)?;
         if options.leave_on_sigterm {
             leave_on_sigterm(local.clone()).map_err(no_resources)?;
         }

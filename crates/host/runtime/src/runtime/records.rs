@@ -34,5 +34,5 @@ pub(super) fn write(
             Event::Rejected { from: &name, step, why }
         }
     };
-    history.record(log_id.index, event);
+    history.record_soon(log_id.index, event);
 }
