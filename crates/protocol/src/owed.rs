@@ -63,6 +63,8 @@ pub enum HookReport {
 pub struct FollowUp {
     /// The latest step that it has finished as an owner, or 0.
     pub finished: Step,
+    /// After how many handovers it was given that step. It may have had another rank after each.
+    pub finished_after: u32,
     /// It begins no pass until this step is no longer owed, or is its own group's.
     pub awaits: Option<Step>,
     /// Whether it asks for the step even if the owner is only late, and may yet finish.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Change, Settlement};
-use spareline_protocol::{GroupId, NeedsGroup, Step};
+use spareline_protocol::{Command, GroupId, NeedsGroup, Step};
 use spareline_sim::{Disk, Fault, Node, Script, Shape, World};
 
 use crate::staging::{FOR_GOOD, at_step, holder};
@@ -272,4 +272,24 @@ fn the_work_of_a_silent_owner_is_repeated_although_the_quorum_needs_the_next_gro
     let mut world = evaluating_in(shape, |_| {});
     world.inflict(Fault::Hang { node: holder(&world, "g0r0"), is_deaf: false }, FOR_GOOD);
     assert_eq!(commit_within(&mut world, 29), (vec![0, 1], true));
+}
+
+/// Rank 0 of two owners dies after their rank 1s have finished. Those two then form the third owner.
+#[test]
+fn a_host_does_not_vouch_for_the_work_of_a_rank_that_it_did_not_have() {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 2) };
+    shape.spec.checkpoint_every_steps = 9;
+    let mut world = evaluating_in(shape, |_| {});
+    for (slot, owners) in [("g0r0", 2), ("g1r0", 3)] {
+        let node = holder(&world, slot);
+        world.inflict(Fault::Hang { node, is_deaf: false }, FOR_GOOD);
+        assert_eq!(world.run_for(WORK + Duration::from_millis(500)), Ok(()));
+        crash(&mut world, node);
+        until_begun(&mut world, owners);
+    }
+    // A pause has the leader ask whether the work is finished.
+    world.command(Command::Hold { after: Some(Step(10)) });
+    assert_eq!(world.run_for(WORK * 2), Ok(()));
+    assert_eq!(settlements(&mut world).last(), Some(&Settlement::Finished));
+    assert_eq!(world.follow_ups(Step(10)), (vec![0, 1, 0], true));
 }

@@ -23,11 +23,17 @@ pub struct FollowUps {
 
 impl FollowUps {
     pub fn on_script(&mut self, takes_from_late_owner: bool) {
-        self.script = Some(FollowUp { takes_from_late_owner, ..FollowUp::default() });
+        self.script.get_or_insert_default().takes_from_late_owner = takes_from_late_owner;
     }
 
-    pub fn on_finished(&mut self, step: Step) {
-        self.script.iter_mut().for_each(|it| it.finished = step);
+    /// `job` is the trainer's, which may answer a repeat before or after the script has finished it.
+    pub fn on_finished(&mut self, step: Step, job: Option<Job>) {
+        let repeat = match job {
+            Some(Job::Repeat(step, handover)) => Some((step, handover)),
+            _ => self.repeated,
+        };
+        let handovers = repeat.filter(|it| it.0 == step).map_or(0, |it| it.1);
+        self.script.iter_mut().for_each(|it| (it.finished, it.finished_after) = (step, handovers));
     }
 
     pub fn await_owner_of(&mut self, step: Step) {

@@ -42,13 +42,13 @@ fn settle_unfinished(view: View, work: &Unfinished) -> Option<Entry> {
     if view.run_state.debt().is_some_and(|it| it.step == work.step) {
         return None;
     }
-    let is_done = |owner: &Vec<_>| {
-        has_finished(view, owner, work.step)
-            || work.is_hook && is_every(view, owner, |it| has_hooked(view, it, work.step))
-    };
+    let has_left_hook =
+        |owner: &Vec<_>| is_every(view, owner, |it| has_hooked(view, it, work.step));
+    let is_done = has_finished(view, &Vec::from_iter(&work.owners), work.step)
+        || work.is_hook && work.owners.iter().any(has_left_hook);
     // A process that trains again has left that work.
     let may_be_at_it = |host| view.is_alive(host) && !view.participates(host);
-    let how = if work.owners.iter().any(is_done) {
+    let how = if is_done {
         Settlement::Finished
     } else if work.is_lost || work.owners.iter().any(|it| is_every(view, it, may_be_at_it)) {
         return None;
@@ -76,7 +76,7 @@ fn settle_latest(view: View) -> Option<Entry> {
     if !(debt.is_lost || debt.is_with_deputy || view.is_paused() || is_awaited()) {
         return None;
     }
-    let how = if debt.owners().any(|it| has_finished(view, it, debt.step)) {
+    let how = if has_finished(view, &Vec::from_iter(debt.owners()), debt.step) {
         Settlement::Finished
     } else if let Some(how) = settle_hook(view, debt) {
         how
@@ -274,9 +274,17 @@ fn is_left_to_owner(view: View, debt: &Debt, next: FollowUp) -> bool {
     debt.handovers > 0 || !next.takes_from_late_owner && is_for_last_group
 }
 
-fn has_finished(view: View, owner: &[Incarnation], step: Step) -> bool {
-    let follow_up = |host| view.session(host).report.follow_up;
-    is_every(view, owner, |host| follow_up(host).is_some_and(|it| it.finished == step))
+/// Whether each process of some owner has finished the work of the rank that it had there.
+fn has_finished(view: View, owners: &[&Vec<Incarnation>], step: Step) -> bool {
+    let vouches = |(rank, process): (usize, &Incarnation)| {
+        let host = view.run_state.assignments().by_incarnation(*process);
+        host.and_then(|it| view.session(it).report.follow_up).is_some_and(|report| {
+            let then = owners.get(report.finished_after as usize);
+            let had = then.and_then(|owner| owner.iter().position(|it| it == process));
+            report.finished == step && had.is_none_or(|it| it == rank)
+        })
+    };
+    owners.iter().any(|owner| owner.iter().enumerate().all(vouches))
 }
 
 fn is_every(view: View, processes: &[Incarnation], test: impl Fn(HostId) -> bool) -> bool {

@@ -119,7 +119,7 @@ impl Host {
                 self.reporter.has_urgent_news |= is_main && !self.view.is_participant();
             }
             Event::FollowedUp { step, is_urgent } => {
-                self.follow_ups.on_finished(step);
+                self.follow_ups.on_finished(step, self.trainer.job());
                 self.reporter.has_urgent_news |= is_urgent;
             }
             Event::Restart => self.reporter.is_restarting = true,
