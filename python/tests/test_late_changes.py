@@ -64,7 +64,7 @@ REFUSED: dict[str, tuple[Change, str]] = {
     ),
     "a new module": (
         lambda model, _: setattr(model, "head", nn.Linear(1, 1)),
-        "`head.weight`|`modules`",
+        "head|modules",
     ),
     "another class": (lambda model, _: setattr(model, "__class__", Doubled), "the class of"),
     "fewer params": (lambda _, it: it.param_groups[0]["params"].pop(), "`params` of an optimizer"),

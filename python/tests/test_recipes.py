@@ -5,6 +5,7 @@ import copy
 import json
 import os
 import signal
+from contextlib import nullcontext
 from dataclasses import replace
 from pathlib import Path
 
@@ -208,12 +209,11 @@ run.train(train_step, lambda _: torch.randn(2), steps=1_000_000)
 """
 
 
-@pytest.mark.parametrize("row", ["batch_group", "batch_id.group"])
-def test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill(cluster: Cluster, row: str):
+def test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill(cluster: Cluster):
     def steps() -> list:
         return [json.loads(it) for it in noted.read_text().split("\n")[:-1]]
 
-    (script := cluster.out / "train.py").write_text(QUEUE.replace("batch_group", row))
+    (script := cluster.out / "train.py").write_text(QUEUE)
     options = "--groups 2 --min-groups 1 --spares 1 --coordinators 1 --set global_batch=constant"
     cluster.launch(options, script, noted := cluster.out / "steps")
     cluster.train(groups=2)
@@ -232,26 +232,25 @@ def test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill(cluster: Clu
         "row = run.batch_id.group; rows[row, :] += 1; run.step(stats=dict(keys=rows))",
     ],
 )
-def test_a_row_by_the_batchs_id_is_its_own_after_a_resize(source: str):
-    def apart(resized_groups: int | None, row: int = 2, **stats: list[int]) -> dict[str, list[int]]:
+def test_a_row_by_the_batchs_id_is_refused_where_it_is_not_its_own(source: str):
+    def check(resized_groups: int | None, row: int = 2, **stats: list[int]) -> None:
         batch_id = spareline.BatchId(1, 7, 0, 2, 1, 0, resized_groups=resized_groups)
         tensors = {name: torch.tensor(it) for name, it in stats.items()}
-        moved = Rows(ast.walk(ast.parse(source)), lambda _: True).apart(tensors, batch_id, row)
-        return {name: it.tolist() for name, it in moved.items()}
+        Rows(ast.walk(ast.parse(source)), lambda _: True).check(tensors, batch_id, row)
 
-    assert apart(None, 1, keys=[0, 5, 0]) == {"keys": [0, 5, 0]}
-    assert apart(1, 0, keys=[0, 5]) == {"keys": [0, 5]}
-    for made_up in (None, 2), (3, 3):
-        with pytest.raises(spareline.BadInputError, match="made up"):
-            apart(*made_up, keys=[0, 5, 0])
-    assert apart(3, keys=[0, 5, 0], loads=[1, 1, 0]) == {"keys": [0, 0, 5], "loads": [1, 1, 0]}
+    check(None, 1, keys=[0, 5, 0])
+    check(1, 0, keys=[0, 5])
+    check(3, keys=[1, 1, 0], loads=[0, 5, 0])
+    for place in (None, 2), (3, 3), (3, 2), (1, 0):
+        with pytest.raises(spareline.BadInputError, match=r"use run\.batch_group"):
+            check(*place, keys=[0, 5, 0])
     for unclear in {"keys": [0, 5]}, {"other": [0, 5, 0]}:
         with pytest.raises(spareline.BadInputError, match=r"use run\.batch_group"):
-            apart(3, **unclear)
+            check(3, **unclear)
 
 
 @pytest.mark.parametrize("use", ["logged", "queued", "looked up"])
-def test_only_a_row_that_trains_as_a_queue_is_moved(stub, monkeypatch, use: str):
+def test_only_a_row_that_training_reads_is_refused(stub, monkeypatch, use: str):
     def logged(commit) -> None:
         print(commit.stats["rows"])
         model.table.add_(commit.stats["other"])
@@ -268,21 +267,16 @@ def test_only_a_row_that_trains_as_a_queue_is_moved(stub, monkeypatch, use: str)
         fill(batch * model.table[run.batch_id.group])
 
     def after_growing(self, stats, batch_id, _):
-        seen.append(apart(self, stats, replace(batch_id, resized_groups=3), 2))
-        return stats
+        check(self, stats, replace(batch_id, resized_groups=3), 2)
 
-    apart, seen = Rows.apart, []
-    monkeypatch.setattr(Rows, "apart", after_growing)
+    check = Rows.check
+    monkeypatch.setattr(Rows, "check", after_growing)
     (model := nn.Linear(1, 1)).register_buffer("table", torch.ones(4))
     on_step = logged if use == "logged" else queued
     run = spareline.Run(model, torch.optim.SGD(model.parameters()), on_step=on_step)
-    if use == "looked up":
-        with pytest.raises(spareline.BadInputError, match="the statistic 'rows'"):
-            run.train(look_up, lambda _: torch.randn(1), steps=2)
-    else:
-        run.train(fill, lambda _: torch.randn(1), steps=2)
-        rows = {name: int(it.argmax()) for name, it in seen[-1].items()}
-        assert rows == {"rows": 2 * (use == "queued"), "other": 0}
+    refused = pytest.raises(spareline.BadInputError, match="the statistic 'rows'")
+    with nullcontext() if use == "logged" else refused:
+        run.train(look_up if use == "looked up" else fill, lambda _: torch.randn(1), steps=2)
 
 
 QUEUE_WITH_EPOCHS = """

@@ -185,11 +185,10 @@ class LoopChecks:
                     "it in Run(on_step=...)",
                 )
 
-    def with_own_rows(self, stats: Stats, batch_id: BatchId, batch_group: int) -> Stats:
-        if self._variables is None:
-            return stats
-        with self.halting():
-            return self._variables.rows.apart(stats, batch_id, batch_group)
+    def check_rows(self, stats: Stats, batch_id: BatchId, batch_group: int) -> None:
+        if self._variables is not None:
+            with self.halting():
+                self._variables.rows.check(stats, batch_id, batch_group)
 
     def end_warmup(self) -> None:
         """Looks for objects that the warm-up pass used, and that `Run` knows nothing of."""

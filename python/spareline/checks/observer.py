@@ -83,7 +83,7 @@ class Observer:
 
         # What the checks know of the script.
         self.as_in_first_pass, self.may_switch_once = body.as_in_first_pass, body.may_switch_once
-        self.with_own_rows = body.with_own_rows
+        self.check_rows = body.check_rows
         self.watch_evaluation, self.reach = body.watch_evaluation, body.reach
 
     def after_joining(self, store: dist.Store, *, has_usual_warmup_batch: bool) -> None:

@@ -1,16 +1,13 @@
-"""Gives each batch its own row in a queue whose rows go by `batch_id.group`.
+"""Refuses a statistic that training reads, if its rows go by `batch_id.group` where that misleads.
 
-That field chooses the samples, so it keeps the layout that the run began with, and after a resize
-several batches of a step share it. A statistic that only feeds logs stays as the script has filled
-it. One that training reads is a queue if it has more rows than that layout has groups, and nothing
-is looked up by that field. Any other may be meant for the sums of those shards, and is refused. So
-is a queue in a step that makes up missed batches, unless the run is resized and the rows suffice.
+That field chooses the samples, so it keeps the layout that the run began with. Several batches of a
+step share it after a resize to more groups, and in a step that makes up missed batches. After a
+resize to fewer, a queue would get holes. A statistic that only feeds logs is left alone.
 """
 
 import ast
 from collections.abc import Callable, Iterable, Iterator, Mapping
 
-import torch
 from torch import Tensor
 
 from spareline.data.batch import BatchId
@@ -38,29 +35,25 @@ class Rows:
         #: The statistics that the source shows to be such tensors.
         self._known = {target: value for target, value in assigned if value in self._tensors}
 
-    def apart(self, stats: Stats, batch_id: BatchId, own_row: int) -> Stats:
+    def check(self, stats: Stats, batch_id: BatchId, own_row: int) -> None:
         groups = batch_id.resized_groups or batch_id.groups
         is_made_up = own_row >= groups
         if not (self._tensors and (batch_id.resized_groups or is_made_up)):
-            return stats
-        moved, are_all_known = dict(stats), self._tensors <= set(map(self._known.get, stats))
+            return
+        are_all_known = self._tensors <= set(map(self._known.get, stats))
         for name in stats.keys() & self._known if are_all_known else stats:
             rows = stats[name]
             if not (isinstance(rows, Tensor) and self._is_trained_on(name)):
                 continue
             if _filled_rows(rows) != [batch_id.group] or len(rows) < batch_id.groups:
                 continue
-            is_queue = batch_id.resized_groups and name in self._known and not self._looks_up
-            if is_queue and len(rows) > max(batch_id.groups, groups - 1, own_row):
-                moved[name] = own = torch.zeros_like(rows)
-                own[own_row] = rows[batch_id.group].detach()
-            elif groups > batch_id.groups or is_made_up:
+            is_queue = name in self._known and not self._looks_up and len(rows) > batch_id.groups
+            if groups > batch_id.groups or is_made_up or (is_queue and own_row != batch_id.group):
                 Check.SHARED_ROWS.refuse(
                     f"the statistic {name!r} has this batch in the row run.batch_id.group, which "
                     "batches of one step share after a resize, or while missed ones are made up",
                     "use run.batch_group as the row, in a tensor that has one for each batch",
                 )
-        return moved
 
 
 def _tensor_of(node: ast.Subscript) -> str:

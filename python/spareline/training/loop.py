@@ -18,7 +18,6 @@ import logging
 import time
 from collections.abc import Callable, Generator
 from contextlib import ExitStack, nullcontext, suppress
-from dataclasses import replace
 from enum import Enum, auto
 from functools import partial
 from typing import Any
@@ -292,8 +291,7 @@ class Loop:
             match self._stage:
                 case Stage.COMPUTE:
                     assert batch_id is not None
-                    stats = self.checks.with_own_rows(metrics.stats, seen_id, position.batch_group)
-                    metrics = replace(metrics, stats=stats)
+                    self.checks.check_rows(metrics.stats, seen_id, position.batch_group)
                     self._extra.note_sound(position.log_step, batch_id)
                     has_committed = self._hand_in(metrics) and self._tasks.await_commit()
                     commit = None if has_committed else self._take_over_in_this_pass()
