@@ -21,6 +21,7 @@ jobs:
         target:
           - test-seeds
           - test-model
+          - test-units # with other cases than those of CI's fixed seed
           - test-promises
           - test-mesh
           - test-ending

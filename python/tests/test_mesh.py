@@ -196,7 +196,7 @@ def test_the_drain_of_a_rank_whose_set_up_cannot_be_repeated_ends(cluster: Clust
     cluster.launch(options, HERE / "drain_script.py", set_up)
     cluster.train(groups=2)
     # Two processes start over meanwhile, one after the other.
-    cluster.command("drain", "--wait", cluster.holder(1, 0), seconds=PATIENCE_S)
+    cluster.command("drain", "--wait", cluster.holder(1, 0))
     cluster.train(groups=2)
     assert not cluster.events("restore")
 

@@ -67,7 +67,7 @@ def read_export(path):
 
 
 def trim(status):
-    keys = "coordinator current run_id state summary step restores groups wanted_groups min_groups participants leader term index updates warnings hint durable_step redone_steps"
+    keys = "late_owners script_error coordinator current run_id state summary step restores groups wanted_groups min_groups participants leader term index updates warnings hint durable_step redone_steps"
     return {key: status.get(key) for key in keys.split()} | {
         "checkpoints": status.get("checkpoints"),
         "cordons": [it["name"] for it in status.get("cordons", [])],

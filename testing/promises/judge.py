@@ -775,7 +775,7 @@ class Judge:
             ):
                 self.check(
                     "D85",
-                    step in done or self.was_left_behind(step),
+                    step in done or (self.was_left_behind(step) and self.is_named(step)),
                     self.plan,
                     f"no main process has run the code after step {step}",
                 )
@@ -791,6 +791,16 @@ class Judge:
             and any(node[0] == "h" for node in f["nodes"])
             for f in self.faults
         )
+
+    def is_named(self, step):
+        """Whether a status has said that the work after that step is unfinished, or lost."""
+        named = set()
+        for status in (e["value"] for e in self.statuses):
+            named |= {updates for _, updates in status.get("late_owners") or []}
+            text = f"{status.get('warnings')} {status.get('script_error')}"
+            for steps in re.findall(r"the script's work after step ([\d, ]+), such as", text):
+                named |= set(map(int, steps.split(",")))
+        return self.updates_after[step] in named
 
     # Time, and what each round saw
 
@@ -818,10 +828,11 @@ class Judge:
             )
         for e in self.kinds["one-fault"]:
             usual = self.usual_step(e["t0"])
+            # A bad batch is checked, controlled and replaced, in as many passes as the simulator allows.
             is_retry = any("skipped" in entry for entry in self.log[e["step"] : e["step"] + 3])
             self.check(
                 "B7",
-                e["gap"] - usual <= 30 or is_retry,
+                e["gap"] - usual * (8 if is_retry else 1) <= 30,
                 e,
                 f"{e['how']} of {e['victim']}: {e['gap']:.1f} s between two commits, with steps of {usual:.1f} s; {e['after']['summary']}",
             )

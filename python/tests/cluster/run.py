@@ -63,13 +63,13 @@ class Cluster:
     def output(self) -> str:
         return (self.out / "output").read_text()
 
-    def command(self, *words: object, check: bool = True, seconds: float = 60) -> str:
+    def command(self, *words: object, check: bool = True) -> str:
         done = subprocess.run(
             [SPARELINE, *words],
             env=os.environ | self.access,
             capture_output=True,
             text=True,
-            timeout=seconds,
+            timeout=60,
         )
         assert done.returncode == 0 or not check, done.stdout + done.stderr
         return done.stdout

@@ -45,6 +45,5 @@ def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
     print(done.stdout, done.stderr)
     if "1 xfailed" in done.stdout:
         pytest.xfail(pyfuncitem.get_closest_marker("xfail").kwargs["reason"])
-    # A bug that depends on timing need not show. A strict mark has failed above.
-    assert "1 passed" in done.stdout or "1 xpassed" in done.stdout
+    assert "1 passed" in done.stdout
     return True
