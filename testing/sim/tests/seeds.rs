@@ -116,6 +116,12 @@ fn a_host_that_changes_its_rank_does_not_vouch_for_that_ranks_hook() {
     assert_eq!(campaign(7_900_000_492..7_900_000_493, 1).failures, []);
 }
 
+/// The link cannot carry the only group's state and its sums within half of the notice.
+#[test]
+fn a_drain_that_outlasts_half_of_the_notice_costs_no_round_until_then() {
+    assert_eq!(campaign(6_900_003_300_397..6_900_003_300_398, 1).failures, []);
+}
+
 /// A stop saves a listed step again while all disks are full, and they then get room.
 #[test]
 fn a_checkpoint_is_repaired_from_shards_that_are_only_in_memory() {
