@@ -12,6 +12,9 @@ import pytest
 import torch
 
 from cluster import PATIENCE_S, SPARELINE, Cluster, Machines
+from cluster.nodes import Nodes
+from cluster.processes import Lab
+from test_verdicts import lab  # noqa: F401
 
 ERRORS = Path(__file__).with_name("errors_script.py")
 RANKS = Path(__file__).with_name("rank_script.py")
@@ -218,6 +221,7 @@ def test_a_sharded_script_under_another_launchers_ranks_is_refused(machines: Mac
         ("s3", "AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY AWS_SESSION_TOKEN", "AWS_ENDPOINT_URL"),
         ("gs", "GOOGLE_BEARER_TOKEN", "GOOGLE_BASE_URL"),
         ("az", "AZURE_STORAGE_ACCOUNT_NAME AZURE_STORAGE_TOKEN", "AZURE_STORAGE_ENDPOINT"),
+        ("az", "AZURE_STORAGE_ACCOUNT_NAME AZURE_STORAGE_SAS_KEY", "AZURE_STORAGE_ENDPOINT"),
     ],
 )
 def test_keys_that_will_expire_are_refused_before_any_worker_starts(
@@ -229,3 +233,15 @@ def test_keys_that_will_expire_are_refused_before_any_worker_starts(
     command = [SPARELINE, "run", "--dir", tmp_path / "run", "--store", store, script]
     done = subprocess.run(command, env=environment, capture_output=True, text=True)
     assert done.returncode == 2 and "the store's keys will expire" in done.stderr
+
+
+def test_a_worker_without_a_launcher_refuses_keys_that_will_expire(lab: Lab):  # noqa: F811
+    lab.env |= dict.fromkeys(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_REGION"], "a")
+    lab.env["AWS_ENDPOINT_URL"] = "http://127.0.0.1:9"
+    nodes = Nodes(lab, store="s3://bucket/run", hosts=["a"])
+    nodes.start("c0")
+    nodes.cli("init", "--skip-store-check").must()
+    lab.env["AWS_SESSION_TOKEN"] = "a"
+    nodes.start("a")
+    assert nodes.processes["a"].wait(PATIENCE_S) == 2
+    assert "the store's keys will expire" in nodes.log("a")

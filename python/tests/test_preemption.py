@@ -6,10 +6,12 @@ import signal
 import time
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from cluster import PATIENCE_S, Cluster
+from cluster.disk import faulty_disk
 from cluster.processes import family, kill
 from test_launchers import Machines, machines  # noqa: F401
 
@@ -154,6 +156,61 @@ def test_a_job_of_launchers_is_saved_and_resumes_on_other_machines(
     for name in "de":
         machines.add(name, 1, script, workers)
     machines.train(groups=2)
+
+
+def test_a_job_is_saved_although_its_machine_can_write_no_file(
+    machines: Machines,  # noqa: F811
+    script,
+    monkeypatch,
+):
+    """The workers' folders, histories and logs all block, and the script prints in each pass."""
+    script.write_text(SCRIPT.replace("time.sleep(0.05)", "time.sleep(0.05), print(1, flush=True)"))
+    machines.begin("groups=2", "checkpoint_every_steps=0", f"store={machines.out / 'store'}")
+    env, flag = faulty_disk(SimpleNamespace(dir=machines.out), "frozen", machines.dir)
+    with monkeypatch.context() as patch:
+        for name, value in env.items():
+            patch.setenv(name, value)
+        launcher = machines.add("a", 2, script, "fork")
+    machines.train(groups=2)
+    flag.touch()
+    machines.until("a commit had waited", lambda: "slow disk" in str(machines.status()["warnings"]))
+    launcher.terminate()
+    assert launcher.wait(PATIENCE_S) == 0, machines.output()
+    assert list(machines.out.glob(f"store/*/step-*0{max(machines.commits())}/manifest.json"))
+
+
+def test_a_launcher_ends_although_half_of_the_workers_die_before_they_report_the_signal(
+    machines: Machines,  # noqa: F811
+    script,
+):
+    machines.begin("groups=2", f"store={machines.dir / 'store'}")
+    launcher = machines.add("a", 2, script, "fork")
+    machines.train(groups=2)
+    os.kill(victim := min(machines.processes("a")), signal.SIGSTOP)
+    launcher.terminate()
+    machines.until("it had passed that on", lambda: "hand over their slots" in machines.output())
+    os.kill(victim, signal.SIGKILL)
+    assert launcher.wait(PATIENCE_S) == 0, machines.output()
+    assert stored_step(machines) == max(machines.commits())
+
+
+def test_a_launcher_that_has_lost_its_leader_fails_if_the_store_shows_a_later_commit(
+    machines: Machines,  # noqa: F811
+    script,
+):
+    """The mark stands for a leader that has resumed the run, and that this machine cannot reach."""
+    machines.begin("groups=2", f"store={machines.dir / 'store'}")
+    launcher = machines.add("a", 2, script, "fork")
+    machines.train(groups=2)
+    machines.launcher.terminate()
+    assert machines.launcher.wait(PATIENCE_S) == 0
+    last = max(machines.commits())
+    for mark in machines.dir.glob("store/*/committed-*"):
+        assert int(mark.read_text()) <= last
+        mark.write_text(str(last + 1))
+    launcher.terminate()
+    assert launcher.wait(PATIENCE_S) == 1
+    assert "the run has trained on since it was saved" in machines.output()
 
 
 @pytest.mark.parametrize("has_new_leaders", [False, True])

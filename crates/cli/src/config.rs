@@ -43,12 +43,24 @@ fn parse(path: &Path, bytes: io::Result<Vec<u8>>) -> Result<ConfigFile, Refusal>
         Refusal::new(cause, "docs/CONFIGURATION.md lists every key")
     })?;
     let keys = toml::from_slice::<GivenKeys>(&bytes).unwrap_or_default();
-    file.has_min_groups = keys.run.contains_key("min_groups");
+    file.run
+        .iter_mut()
+        .for_each(|it| it.is_min_groups_default = !keys.run.contains_key("min_groups"));
     check_addresses(&file.coordinators)?;
     if let Some(store) = file.run.as_mut().and_then(|spec| spec.store.as_mut()) {
         *store = store_of_file(store, path)?;
     }
     Ok(file)
+}
+
+/// The text of a file, without a `min_groups` that nobody has chosen.
+pub fn to_text(file: &ConfigFile) -> Result<String, toml::ser::Error> {
+    let is_default = file.run.as_ref().is_some_and(|it| it.is_min_groups_default);
+    let is_left_out = |line: &&str| {
+        line.starts_with("is_min_groups_default =")
+            || is_default && line.starts_with("min_groups =")
+    };
+    Ok(toml::to_string(file)?.split_inclusive('\n').filter(|it| !is_left_out(it)).collect())
 }
 
 /// A link to the file is followed, unless only the link's own folder has the store. That is so if
@@ -114,33 +126,6 @@ pub fn check_store(store: Option<&str>) -> Result<(), Refusal> {
         Some(refusal) if StoreFolder::is_for_mode(&refusal) => return Err(refusal),
         Some(refusal) => warn_of_store(&refusal),
         None => {}
-    }
-    Ok(())
-}
-
-/// Refuses temporary keys that nothing can renew. Every upload would fail once they expire, and a
-/// pre-emption would then lose all steps since.
-pub fn check_lasting_keys(store: Option<&str>) -> Result<(), Refusal> {
-    let is_set = |name| env::var_os(name).is_some_and(|it| !it.is_empty());
-    let (token, hint) = match store.and_then(|it| it.split_once("://")) {
-        Some(("s3", _)) if is_set("AWS_ACCESS_KEY_ID") => (
-            "AWS_SESSION_TOKEN",
-            "unset it and AWS_ACCESS_KEY_ID, and use a role, or keep the keys in a file that \
-             AWS_SHARED_CREDENTIALS_FILE names",
-        ),
-        Some(("gs", _)) => {
-            ("GOOGLE_BEARER_TOKEN", "unset it, and use a service account or its file of keys")
-        }
-        Some(("az", _)) => {
-            ("AZURE_STORAGE_TOKEN", "unset it, and use a managed identity or the account's key")
-        }
-        _ => return Ok(()),
-    };
-    if is_set(token) {
-        let cause = format!(
-            "the store's keys will expire: {token} is set, and nothing can renew a variable"
-        );
-        return Err(Refusal::new(cause, hint));
     }
     Ok(())
 }

@@ -73,6 +73,7 @@ impl Command {
                 None
             }
             Self::Plan(PlanChange::ConfirmSave(_)) | Self::StoreDamaged(_) => None,
+            Self::HostsSignalled { .. } => None,
             // It names the end that it is about.
             Self::Epilogue { .. } => None,
         }

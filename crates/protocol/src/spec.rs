@@ -16,9 +16,6 @@ pub struct ConfigFile {
     pub run: Option<RunSpec>,
     /// Each coordinator's `host:port`, by name.
     pub coordinators: BTreeMap<String, String>,
-    /// Whether the file gives `min_groups`. Otherwise that follows from the number of groups.
-    #[serde(skip)]
-    pub has_min_groups: bool,
 }
 
 /// The shape and the policies of a run. The log's first entry holds it.
@@ -40,6 +37,8 @@ pub struct RunSpec {
     pub hosts_per_block: Option<u32>,
     /// Below this many groups, training pauses.
     pub min_groups: u32,
+    /// Whether nobody has chosen `min_groups`, so that it follows a resize. No file sets this.
+    pub is_min_groups_default: bool,
     /// Whether a domain whose spares are used up may take another's.
     pub borrow_spares: bool,
     /// If set, a host whose model has another size is refused. Otherwise the first host decides the
@@ -195,6 +194,7 @@ impl Default for RunSpec {
             hosts_per_domain: 1,
             hosts_per_block: None,
             min_groups: 1,
+            is_min_groups_default: false,
             borrow_spares: true,
             parameters: None,
             checkpoint_every_steps: 100,
@@ -235,6 +235,14 @@ impl RunSpec {
     /// or keeps a copy of its state, so only a run that could otherwise outlast no fault may have one.
     pub fn default_min_groups(groups: u32) -> u32 {
         if groups > 2 { 2 } else { 1 }
+    }
+
+    /// How many groups must go on training for the run to be resized to `groups`.
+    pub fn min_groups_for(&self, groups: u32) -> u32 {
+        match self.is_min_groups_default {
+            true => self.min_groups.min(Self::default_min_groups(groups)),
+            false => self.min_groups,
+        }
     }
 
     /// The updates that the model had had at step 0.
@@ -338,11 +346,12 @@ impl RunSpec {
             keep_last_checkpoints: wanted.keep_last_checkpoints,
             pin_checkpoint_every_steps: wanted.pin_checkpoint_every_steps,
             // The run may have been resized to fewer groups than its configuration knows.
-            min_groups: if wanted.min_groups <= self.groups {
-                wanted.min_groups
-            } else {
-                self.min_groups
+            min_groups: match (wanted.is_min_groups_default, self.is_min_groups_default) {
+                (true, false) => Self::default_min_groups(self.groups),
+                (false, _) if wanted.min_groups <= self.groups => wanted.min_groups,
+                _ => self.min_groups,
             },
+            is_min_groups_default: wanted.is_min_groups_default,
             new_hosts_resume: wanted.new_hosts_resume,
             stored_sums: wanted.stored_sums,
             timeouts: wanted.timeouts,

@@ -37,8 +37,8 @@ mod transfer;
 pub use crate::durable::manifest;
 pub use crate::{
     durable::{
-        RateLimit, RunIndex, Store, StoreError, StoredRun, absolute_store, check_location,
-        is_same_store,
+        RateLimit, RunIndex, Store, StoreError, StoredRun, absolute_store, check_lasting_keys,
+        check_location, is_same_store,
     },
     export::{Contents, Dtype, Export, ExportOptions, Omissions},
     origin::read_origin,

@@ -143,6 +143,30 @@ fn a_resize_neither_pauses_the_run_nor_blames_a_host() {
 }
 
 #[test]
+fn only_a_default_min_groups_follows_a_resize() {
+    for (is_default, expected) in
+        [(true, [(2, 1), (1, 1), (3, 2)]), (false, [(2, 2), (2, 2), (3, 2)])]
+    {
+        let mut world =
+            start(1, |it| (it.spec.min_groups, it.spec.is_min_groups_default) = (2, is_default));
+        let sizes = [2, 1, 3].map(|groups| {
+            change(&mut world, PlanChange::Resize(groups));
+            train(&mut world, 8);
+            world.run_state().map(|it| (it.spec().groups, it.spec().min_groups)).unwrap()
+        });
+        assert_eq!(sizes, expected);
+        let is_pause = |it: &Change| matches!(it, Change::Participants { participants, .. } if participants.is_empty());
+        assert!(
+            !world
+                .take_changes()
+                .iter()
+                .skip_while(|it| !matches!(it, Change::Plan(_)))
+                .any(is_pause)
+        );
+    }
+}
+
+#[test]
 fn new_settings_survive_an_interruption_and_a_replay() {
     for seed in 0..8 {
         let mut world = start(seed, |_| {});

@@ -185,6 +185,23 @@ fn the_death_of_the_others_does_not_make_one_sigterm_the_end_of_the_job() {
     assert!(is_taken_for_the_end_of_the_job(5, 2, 30));
 }
 
+#[test]
+fn a_launcher_speaks_for_a_host_that_dies_before_it_reports_the_signal() {
+    for (is_its_machine, stops) in [(true, true), (false, false)] {
+        let mut world = at_step_3(with_a_store(2, 1));
+        let [first, node] = ["g0r0", "g1r0"].map(|it| staging::holder(&world, it));
+        let assignments = world.run_state().unwrap().assignments();
+        let record = assignments.host(assignments.named(world.name(node)).unwrap());
+        let machine = assignments.machine_names()[record.machine.index()].1;
+        let machine = if is_its_machine { machine } else { "another" }.to_owned();
+        let hosts = vec![record.name.clone()];
+        world.inflict(Fault::Terminate(first), secs(600));
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, secs(600));
+        world.command(Command::HostsSignalled { machine, hosts });
+        assert_eq!(world.run_until(secs(20), has_ended), Ok(stops));
+    }
+}
+
 /// The spare that takes over with the last commit must meet its group before it applies that step.
 #[test]
 fn a_stop_waits_for_the_vote_of_a_host_that_has_just_taken_over() {
@@ -706,6 +723,20 @@ fn the_store_is_the_second_copy_for_a_signalled_host_that_is_cut_off() {
     assert_eq!(world.run_for(secs(30)), Ok(()));
     assert_eq!(newest_in(&world, Tier::Store), Some(world.committed()));
     assert_eq!(world.run_for(secs(30)), Ok(()));
+}
+
+/// No connection of the first hosts closes, so the leader waits for them before any replay.
+#[test]
+fn signals_during_the_wait_for_silent_hosts_save_the_last_step() {
+    for delay_s in [2, 5, 10, 14] {
+        let mut world = at_step_3(with_a_store(2, 1));
+        for node in world.host_nodes() {
+            world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, secs(1));
+        }
+        assert_eq!(world.run_for(secs(delay_s)), Ok(()));
+        world.host_nodes().for_each(|it| world.inflict(Fault::Terminate(it), staging::FOR_GOOD));
+        assert_stops_saved(&mut world, secs(30), Tier::Store);
+    }
 }
 
 fn with_a_store(groups: u32, ranks: u32) -> Shape {

@@ -81,7 +81,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         resized_groups,
         dir: node.dir,
         spec_in_file: file.run.clone(),
-        spec: spec.apply_to(file.run, file.has_min_groups, resized_groups)?,
+        spec: spec.apply_to(file.run, resized_groups)?,
         coordinators: file.coordinators,
         listen,
         http,
@@ -128,20 +128,22 @@ impl SpecFlags {
     fn apply_to(
         self,
         file: Option<RunSpec>,
-        has_min_groups: bool,
         resized_groups: Option<u32>,
     ) -> Result<RunSpec, Refusal> {
         if file.is_none() && self == Self::default() {
             let hint = "pass --config with a [run] table, or --groups";
             return Err(Refusal::new("the run is not described", hint));
         }
+        let has_min_groups = file.as_ref().is_some_and(|it| !it.is_min_groups_default);
         let mut spec =
             self.set.iter().try_fold(file.unwrap_or_default(), |spec, pair| set(spec, pair))?;
         spec.name = self.run_name.unwrap_or(spec.name);
         spec.groups = self.groups.unwrap_or(spec.groups);
         spec.hosts_per_group = self.hosts_per_group.unwrap_or(spec.hosts_per_group);
         spec.min_groups = self.min_groups.unwrap_or(spec.min_groups);
-        if !(has_min_groups || self.min_groups.is_some() || sets_min_groups(&self.set)) {
+        spec.is_min_groups_default =
+            !(has_min_groups || self.min_groups.is_some() || sets_min_groups(&self.set));
+        if spec.is_min_groups_default {
             // The file keeps the number of groups that the run began with.
             spec.min_groups =
                 RunSpec::default_min_groups(spec.groups.min(resized_groups.unwrap_or(u32::MAX)));
@@ -169,7 +171,7 @@ mod tests {
             let path = tempfile::NamedTempFile::new().unwrap();
             std::fs::write(&path, format!("[run]\nseed = {}\n{table}", u64::MAX)).unwrap();
             let file = crate::config::read(path.path()).unwrap();
-            flags.apply_to(file.run, file.has_min_groups, None).unwrap().min_groups
+            flags.apply_to(file.run, None).unwrap().min_groups
         };
         let none = SpecFlags::default;
         assert_eq!(min_groups("groups = 2", none()), 1);
@@ -188,7 +190,7 @@ mod tests {
     fn a_run_that_has_shrunk_has_the_default_min_groups_of_its_present_size() {
         let min_groups = |resized| {
             let flags = SpecFlags { groups: Some(4), ..SpecFlags::default() };
-            flags.apply_to(None, false, Some(resized)).unwrap().min_groups
+            flags.apply_to(None, Some(resized)).unwrap().min_groups
         };
         assert_eq!([1, 2, 3, 5].map(min_groups), [1, 1, 2, 2]);
     }

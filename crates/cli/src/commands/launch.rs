@@ -115,7 +115,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
                  hint: no host was started; start the job again"
             ),
         };
-        config::check_lasting_keys(status.checkpoints.store_location.as_deref())?;
+        spareline_store::check_lasting_keys(status.checkpoints.store_location.as_deref())?;
         // It is no refusal, because the run may be training and need these hosts.
         if let Some(why) = status.checkpoints.store_location.as_deref().and_then(Store::refusal_of)
         {
@@ -237,6 +237,9 @@ async fn supervise(
             machine.drain();
             eprintln!("the hosts hand over their slots; Ctrl-C now kills them");
         }
+        if let Some(news) = machine.news_of_signal() {
+            _ = client.command(news).await;
+        }
         // Only a status from after an exit can explain it. And coordinators that have had a signal too
         // go soon after the hosts.
         let is_fresh =
@@ -274,6 +277,7 @@ async fn supervise(
         } else if heard_at.elapsed() > if is_draining { STATUS_TIMEOUT } else { SILENCE_MAX } {
             if is_draining && let Some(at_rest) = &at_rest {
                 super::checkpoint::confirm_hosts_store(at_rest).await?;
+                super::checkpoint::confirm_no_later_commit(at_rest).await?;
                 return Ok(Exit::Success);
             }
             status = machine.last_word().filter(|_| is_draining).ok_or_else(no_verdict)?.clone();

@@ -58,6 +58,8 @@ pub struct Machine {
     ending: Ending,
     /// When the leader was last told that hosts are starting.
     told_of_start_at: Option<Instant>,
+    /// For how many hosts it has spoken since its signal.
+    told_of_signal: usize,
     /// The run's step when its data was last known to be away.
     outage_at: Option<Step>,
     /// The last step that a host which has ended knew to be committed.
@@ -75,6 +77,7 @@ impl Machine {
             leader,
             ending: Ending::default(),
             told_of_start_at: None,
+            told_of_signal: 0,
             outage_at: None,
             committed: Step(0),
         }
@@ -340,6 +343,17 @@ impl Machine {
     pub fn drain(&mut self) {
         self.ending.is_draining = true;
         self.nodes.iter_mut().for_each(Node::retire);
+    }
+
+    /// For the leader, once further hosts of a drained machine have ended without its leave.
+    pub fn news_of_signal(&mut self) -> Option<Command> {
+        let has_died = |it: &&Node| {
+            it.is_leaving && it.has_ended() && !(it.life.is_released || it.life.is_dismissed)
+        };
+        let hosts = Vec::from_iter(self.hosts().filter(has_died).map(|it| it.name().to_owned()));
+        let machine = self.hosts().next()?.machine.clone();
+        let is_new = std::mem::replace(&mut self.told_of_signal, hosts.len()) < hosts.len();
+        is_new.then_some(Command::HostsSignalled { machine, hosts })
     }
 
     /// Whether all hosts have ended, and none can be needed for the code after the loop any more.

@@ -103,6 +103,11 @@ fn a_pin_reads_the_store_itself_if_no_host_is_running() {
     let stopped = cluster.until("no host is left", |it| it.current && it.host_counts.live() == 0);
     let pin = format!("checkpoint pin {}", stopped.step);
     cluster.run(&pin);
+    let (folder, away) =
+        (folder_of(&cluster, &stopped), folder_of(&cluster, &stopped).with_extension("away"));
+    fs::rename(&folder, &away).unwrap();
+    assert_eq!(cluster.try_run(&pin).status.code(), Some(1));
+    fs::rename(away, folder).unwrap();
     let look = "checkpoint save --durable --sizes-only";
     cluster.run(look);
     damage(&cluster, &stopped);

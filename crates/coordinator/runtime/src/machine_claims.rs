@@ -8,6 +8,7 @@ pub fn check_command(own: &str, command: &Command) -> Result<(), Refusal> {
     match command {
         Command::Cordon { name, .. } => check(own, name),
         Command::ScriptFailed(error) => check(own, &error.machine),
+        Command::HostsSignalled { machine, .. } => check(own, machine),
         _ => Ok(()),
     }
 }

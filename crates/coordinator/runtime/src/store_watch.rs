@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, io, sync::Arc, thread, time::Duration};
 
 use spareline_node::Hooks;
-use spareline_protocol::{LogId, Refusal, RunId, RunRecord, RunSpec};
+use spareline_protocol::{LogId, Refusal, RunId, RunRecord, RunSpec, Step};
 use spareline_store::{RunIndex, Store, StoreError, StoredRun};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -36,7 +36,7 @@ enum Task {
     /// Replace the run's record with this one.
     Amend(RunRecord),
     /// See [`Store::mark`].
-    Mark { run: RunId, committed: LogId, checked: BTreeSet<LogId> },
+    Mark { run: RunId, committed: (LogId, Step), checked: BTreeSet<LogId> },
 }
 
 struct Watcher {
@@ -84,7 +84,7 @@ impl StoreWatch {
 
     /// Marks an entry as committed, unless other work is waiting. The log must have been checked
     /// against `stored`.
-    pub fn mark(&self, stored: &StoredRun, committed: LogId) {
+    pub fn mark(&self, stored: &StoredRun, committed: (LogId, Step)) {
         if self.0.capacity() == CHECKS_WAITING_MAX {
             let checked = stored.log_ids.clone();
             let _ = self.0.try_send(Task::Mark { run: stored.id, committed, checked });

@@ -1,4 +1,4 @@
-//! Empty objects whose names say how far a run's log has come.
+//! Objects whose names say how far a run's log has come. Each holds the number of the latest step.
 //!
 //! A manifest shows that only once in a checkpoint interval. Meanwhile an old or cloned log would go
 //! on, use step numbers again and delete the other's checkpoints.
@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use object_store::{ObjectStoreExt, PutPayload, path::Path};
-use spareline_protocol::{LogId, RunId};
+use spareline_protocol::{LogId, RunId, Step};
 
 use super::store::{Store, StoreError, unavailable};
 
@@ -24,12 +24,19 @@ impl Store {
         Ok(marks.into_iter().map(|(log_id, _)| log_id).collect())
     }
 
+    /// The step in the latest mark. One that an earlier release has written has none.
+    pub async fn marked_step(&self, run: RunId) -> Result<Option<Step>, StoreError> {
+        let Some(latest) = self.marks(run).await?.into_iter().max() else { return Ok(None) };
+        let bytes = self.client().await?.get(&path(run, latest)).await?.bytes().await?;
+        Ok(String::from_utf8_lossy(&bytes).parse().ok().map(Step))
+    }
+
     /// Marks an entry as committed, and keeps one earlier mark. It writes nothing to a bare mount
     /// point, nor beside another leader's mark that the log has not been `checked` against.
     pub async fn mark(
         &self,
         run: RunId,
-        committed: LogId,
+        (committed, step): (LogId, Step),
         checked: &BTreeSet<LogId>,
     ) -> Result<(), StoreError> {
         let earlier = self.marks(run).await?;
@@ -45,7 +52,10 @@ impl Store {
         for &log_id in earlier.iter().filter(|&it| Some(it) != latest) {
             objects.delete(&path(run, log_id)).await.map_err(unavailable)?;
         }
-        objects.put(&path(run, committed), PutPayload::new()).await.map_err(unavailable)?;
+        objects
+            .put(&path(run, committed), PutPayload::from(step.0.to_string()))
+            .await
+            .map_err(unavailable)?;
         Ok(())
     }
 }

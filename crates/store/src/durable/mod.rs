@@ -3,7 +3,7 @@
 //! ```text
 //! RUN/run.json                               written by `spareline init`
 //! RUN/term-7-index-90.run.json               a later version, as after a rewind
-//! RUN/committed-term-7-index-95              empty: the log has come this far
+//! RUN/committed-term-7-index-95              the log has come this far; it holds the step
 //! RUN/step-000000000015/r0.0-of-6.CHECKSUM.safetensors
 //! RUN/step-000000000015/manifest.json        written last, removed first
 //! trainer-notes/RUN/NAME                     left by one trainer for the others
@@ -28,7 +28,7 @@ mod torn_uploads;
 mod umask;
 
 pub use self::{
-    open::{absolute_store, check_location, is_same_store},
+    open::{absolute_store, check_lasting_keys, check_location, is_same_store},
     rate_limit::RateLimit,
     runs::{RunIndex, StoredRun},
     store::{Store, StoreError},

@@ -102,6 +102,34 @@ impl Store {
     }
 }
 
+/// Refuses temporary keys that nothing can renew. Every upload would fail once they expire, and a
+/// pre-emption would then lose all steps since.
+pub fn check_lasting_keys(store: Option<&str>) -> Result<(), Refusal> {
+    let is_set = |name| std::env::var_os(name).is_some_and(|it| !it.is_empty());
+    let (tokens, hint): (&[_], _) = match store.and_then(|it| it.split_once("://")) {
+        Some(("s3", _)) if is_set("AWS_ACCESS_KEY_ID") => (
+            &["AWS_SESSION_TOKEN"],
+            "unset it and AWS_ACCESS_KEY_ID, and use a role, or keep the keys in a file that \
+             AWS_SHARED_CREDENTIALS_FILE names",
+        ),
+        Some(("gs", _)) => {
+            (&["GOOGLE_BEARER_TOKEN"], "unset it, and use a service account or its file of keys")
+        }
+        Some(("az", _)) => (
+            &["AZURE_STORAGE_TOKEN", "AZURE_STORAGE_SAS_KEY", "AZURE_STORAGE_SAS_TOKEN"],
+            "unset it, and use a managed identity or the account's key",
+        ),
+        _ => return Ok(()),
+    };
+    if let Some(token) = tokens.iter().find(|&&it| is_set(it)) {
+        let cause = format!(
+            "the store's keys will expire: {token} is set, and nothing can renew a variable"
+        );
+        return Err(Refusal::new(cause, hint));
+    }
+    Ok(())
+}
+
 /// Refuses a location with a password, and one that would pass for a folder which nobody has meant.
 pub fn check_location(location: &str) -> Result<(), Refusal> {
     RunSpec::check_store_url(location)?;

@@ -46,6 +46,22 @@ pub async fn confirm_hosts_store(status: &Status) -> anyhow::Result<()> {
     look(status.checkpoints.store_location.clone(), status, Depth::Sizes).await
 }
 
+/// For a launcher that has lost its leader. It may only be cut off, while other machines train on.
+pub async fn confirm_no_later_commit(status: &Status) -> anyhow::Result<()> {
+    let (Some(location), Some(run)) = (&status.checkpoints.store_location, run_id(status)) else {
+        return Ok(());
+    };
+    let store = Store::open_unless_silent(location).await?;
+    if store.unless_silent(store.marked_step(run)).await? > Some(status.step) {
+        bail!(
+            "no leader answers, and the store shows that the run has trained on since it was saved \
+             at step {}\n\nhint: keep the hosts' folders, and look at `spareline status`",
+            status.step
+        );
+    }
+    Ok(())
+}
+
 pub async fn check_copy(
     location: &str,
     run: RunId,

@@ -10,7 +10,10 @@ mod save;
 mod verify;
 
 pub use self::{
-    confirm::{Depth, confirm_hosts_store, confirm_store, has_no_live_host, may_be_unchecked},
+    confirm::{
+        Depth, confirm_hosts_store, confirm_no_later_commit, confirm_store, has_no_live_host,
+        may_be_unchecked,
+    },
     origin::FromStore,
     verify::verify_without_hosts,
 };

@@ -1,16 +1,19 @@
 use std::time::Duration;
 
 use anyhow::bail;
-use spareline_coordinator::{admin::Client, status::Detail};
+use spareline_coordinator::{
+    admin::Client,
+    status::{Detail, Status},
+};
 use spareline_protocol::{Command, PlanChange, Step};
 use spareline_store::StoreError;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::confirm::{Depth, check_copy, has_no_live_host, run_id, store_location};
 use crate::{exit::Exit, options};
 
-const POLL_GAP: Duration = Duration::from_millis(100);
-const READ_WAIT_MAX: Duration = Duration::from_secs(20);
+const POLL_GAP_MIN: Duration = Duration::from_millis(50);
+const POLL_GAP_MAX: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,37 +25,56 @@ pub struct Args {
 
 pub async fn pin(Args { step, cluster }: Args) -> anyhow::Result<Exit> {
     let client = cluster.client()?;
+    let term = client.status(Detail::Summary).await?.term;
     client.command(Command::Plan(PlanChange::Pin(Step(step)))).await?;
     eprintln!("the checkpoint of step {step} is kept until it is unpinned");
-    let read = async {
-        read_without_hosts(&client, &cluster, Step(step)).await?;
-        is_unreadable(&client, Step(step)).await
-    };
-    match timeout(READ_WAIT_MAX, read).await {
-        Ok(Ok(false)) => {}
-        Ok(Ok(true)) => bail!(
+    match is_unreadable(&client, &cluster, Step(step), term).await {
+        Ok(false) => Ok(Exit::Success),
+        Ok(true) => bail!(
             "its copy in the store cannot be read, and the disks have none\n\n\
              hint: `spareline checkpoint verify --step {step}` says why; repair it, or pin another"
         ),
-        _ => eprintln!(
-            "its copy in the store is not yet known to be sound; \
-             `spareline checkpoint verify --step {step}` reads it"
+        Err(why) => bail!(
+            "it is pinned, but its copy in the store is not known to be sound: {why}\n\n\
+             hint: `spareline checkpoint verify --step {step}` reads it"
         ),
     }
-    Ok(Exit::Success)
 }
 
-/// If no host is running, this process reads the store's copy, and tells the run of damage.
-async fn read_without_hosts(
+/// A pin has hosts read the store's copy. If that is damaged, they upload the one on their disks.
+///
+/// This process reads it if no host is running, or if the leader of that `term` has gone.
+async fn is_unreadable(
     client: &Client,
     cluster: &options::Cluster,
     step: Step,
+    term: u64,
+) -> anyhow::Result<bool> {
+    let is_durable =
+        async || anyhow::Ok(client.catalog().await?.get(step).is_some_and(|it| it.is_durable()));
+    let mut gap = POLL_GAP_MIN;
+    while is_durable().await? {
+        let status = client.status(Detail::Hosts).await?;
+        if has_no_live_host(&status) || status.term != term {
+            read_copy(client, cluster, &status, step).await?;
+            break;
+        } else if !status.checkpoints.is_confirming_store {
+            break;
+        }
+        sleep(gap).await;
+        gap = POLL_GAP_MAX.min(gap * 2);
+    }
+    Ok(client.catalog().await?.get(step).is_some_and(|it| !it.on_disks && !it.is_durable()))
+}
+
+/// Tells the run of any damage.
+async fn read_copy(
+    client: &Client,
+    cluster: &options::Cluster,
+    status: &Status,
+    step: Step,
 ) -> anyhow::Result<()> {
-    let status = client.status(Detail::Hosts).await?;
-    if has_no_live_host(&status)
-        && client.catalog().await?.get(step).is_some_and(|it| it.is_durable())
-        && let (Some(location), Some(run)) = (store_location(cluster, &status)?, run_id(&status))
-    {
+    if let (Some(location), Some(run)) = (store_location(cluster, status)?, run_id(status)) {
         match check_copy(&location, run, step, Depth::Bytes).await {
             Err(StoreError::Damaged(why)) => {
                 eprintln!("its copy in the store is damaged: {why}");
@@ -63,18 +85,6 @@ async fn read_without_hosts(
         }
     }
     Ok(())
-}
-
-/// A pin has hosts read the store's copy. If that is damaged, they upload the one on their disks.
-async fn is_unreadable(client: &Client, step: Step) -> anyhow::Result<bool> {
-    loop {
-        let is_reading = client.status(Detail::Summary).await?.checkpoints.is_confirming_store;
-        let catalog = client.catalog().await?;
-        match catalog.get(step) {
-            Some(it) if is_reading && it.is_durable() => sleep(POLL_GAP).await,
-            found => return Ok(found.is_some_and(|it| !it.on_disks && !it.is_durable())),
-        }
-    }
 }
 
 pub async fn unpin(Args { step, cluster }: Args) -> anyhow::Result<Exit> {

@@ -73,14 +73,15 @@ impl RunFolder {
             return Err(not_made_here(&path).into());
         }
         let store = Some(path.join("store").to_string_lossy().into_owned());
-        let fresh = RunSpec { groups: 2, store, ..RunSpec::default() };
+        let fresh = RunSpec { groups: 2, store, is_min_groups_default: true, ..RunSpec::default() };
         let folders = before.coordinators.keys().map(|name| path.join("nodes").join(name));
         let groups = folders.filter_map(|it| resized_groups(&it)).max();
         let mut spec = args.spec(before.run.clone().unwrap_or(fresh), groups)?;
-        if !(before.run.is_some() || args.has_min_groups()) {
+        spec.is_min_groups_default &= !args.has_min_groups();
+        if spec.is_min_groups_default {
             spec.min_groups = RunSpec::default_min_groups(spec.groups);
         }
-        config::check_lasting_keys(spec.store.as_deref())?;
+        spareline_store::check_lasting_keys(spec.store.as_deref())?;
         match &before.run {
             Some(earlier) => {
                 check_same_run(earlier, &spec)?;
@@ -169,9 +170,8 @@ impl RunFolder {
             run_id: self.run_id.clone(),
             run: Some(RunSpec { store, ..spec.clone() }),
             coordinators: self.coordinators.clone(),
-            has_min_groups: true,
         };
-        write_atomically(&self.config(), toml::to_string(&config)?.as_bytes())?;
+        write_atomically(&self.config(), config::to_text(&config)?.as_bytes())?;
         let run = spareline_audit::Run {
             name: spec.name.clone(),
             groups: spec.groups,

@@ -192,6 +192,15 @@ impl Leader {
                 self.recovery.note_starting_hosts(cx.now, run_state);
                 return cx.act(done);
             }
+            Command::HostsSignalled { machine, hosts } => {
+                let assignments = run_state.assignments();
+                let named = hosts.iter().filter_map(|it| assignments.named(it));
+                for host in named.filter(|&it| assignments.is_on_machine(it, &machine)) {
+                    cx.hosts.note_died_signalled(host);
+                }
+                cx.clock.wake_now();
+                return cx.act(done);
+            }
             Command::Resume => Ok(Entry::Resume),
             Command::NewJob => Ok(Entry::NewJob),
             Command::Plan(PlanChange::Rewind { to }) => {

@@ -109,7 +109,7 @@ impl RunState {
     }
 
     fn check_resize(&self, groups: u32) -> Result<(), Refusal> {
-        let min_groups = self.spec.min_groups;
+        let min_groups = self.spec.min_groups_for(groups);
         if groups < min_groups {
             return Err(Refusal::new(
                 format!(
@@ -118,7 +118,7 @@ impl RunState {
                 "ask for more groups, or lower min_groups and restart the coordinators first",
             ));
         }
-        RunSpec { groups, ..self.spec.unresized() }.validate()?;
+        RunSpec { groups, min_groups, ..self.spec.unresized() }.validate()?;
         let hosts = self.assignments.hosts().filter(|(_, it)| it.role != Role::Dismissed).count();
         let fillable = hosts as u32 / self.spec.hosts_per_group;
         if groups > self.spec.groups.max(fillable + GROUPS_WITHOUT_HOSTS_MAX) {
@@ -203,9 +203,11 @@ impl RunState {
         let Some(groups) = self.plan.wanted_groups else { return };
         let staying: GroupSet = self.participants.iter().filter(|it| it.0 < groups).collect();
         let has_skipped = self.steps.skipped().last().is_some_and(|it| it.step > self.position);
-        if staying.len() < self.spec.min_groups as usize || has_skipped {
+        let min_groups = self.spec.min_groups_for(groups);
+        if staying.len() < min_groups as usize || has_skipped {
             return;
         }
+        self.set_min_groups(min_groups, out);
         let removed = self.assignments.hosts().filter(|(_, record)| {
             record.role.target_slot().is_some_and(|slot| slot.group.0 >= groups)
         });
@@ -230,6 +232,28 @@ impl RunState {
         self.note_event(self.position.next(), PlanEventKind::ResizedTo(groups), out);
     }
 
+    /// A run that has grown gets its default `min_groups` once so many train, so it never pauses for that.
+    pub(super) fn raise_default_min_groups(&mut self, out: &mut Vec<Change>) {
+        let default = RunSpec::default_min_groups(self.spec.groups);
+        if self.spec.is_min_groups_default
+            && self.spec.min_groups < default
+            && self.participants.without(&self.reviews.on_trial).len() >= default as usize
+        {
+            self.set_min_groups(default, out);
+        }
+    }
+
+    fn set_min_groups(&mut self, min_groups: u32, out: &mut Vec<Change>) {
+        let before = std::mem::replace(&mut self.spec.min_groups, min_groups);
+        if min_groups != before {
+            self.note_event(
+                self.committed().next(),
+                PlanEventKind::MinGroups(before, min_groups),
+                out,
+            );
+        }
+    }
+
     pub(super) fn amend(&mut self, wanted: &RunSpec, out: &mut Vec<Change>) {
         let before = self.spec.min_groups;
         if wanted.store.is_some() && wanted.store != self.spec.store {
@@ -238,7 +262,7 @@ impl RunState {
         self.spec = self.spec.amended(wanted);
         self.spec.store = wanted.store.clone().or(self.spec.store.take());
         if self.spec.min_groups != before {
-            self.plan.wanted_groups.take_if(|groups| *groups < self.spec.min_groups);
+            self.plan.wanted_groups.take_if(|groups| *groups < self.spec.min_groups_for(*groups));
             let kind = PlanEventKind::MinGroups(before, self.spec.min_groups);
             self.note_event(self.committed().next(), kind, out);
             self.set_participants(self.participants.clone(), false, out);

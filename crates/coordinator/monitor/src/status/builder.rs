@@ -338,7 +338,7 @@ impl StatusBuilder<'_> {
             warnings.push(what.into());
         }
         if let Some(groups) = run_state.wanted_groups() {
-            let min_groups = run_state.spec().min_groups;
+            let min_groups = run_state.spec().min_groups_for(groups);
             warnings.push(format!("the resize to {groups} groups waits for a new step in which {min_groups} of those groups go on training"));
         }
         let mut logged = run_state.spec().unresized();

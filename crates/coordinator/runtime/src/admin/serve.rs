@@ -49,7 +49,7 @@ pub async fn serve(
 
 /// A launcher has only a host's credentials, with which it must not steer the run.
 fn is_open_to_launchers(request: &AdminRequest) -> bool {
-    use Command::{Cordon, Epilogue, HostsStarting, ScriptEvaluated, ScriptFailed};
+    use Command::{Cordon, Epilogue, HostsSignalled, HostsStarting, ScriptEvaluated, ScriptFailed};
     use CordonChange::{CheckFailed, CheckPassed};
     match request {
         AdminRequest::Command(it) => {
@@ -59,6 +59,7 @@ fn is_open_to_launchers(request: &AdminRequest) -> bool {
                     | ScriptEvaluated { .. }
                     | Epilogue { .. }
                     | HostsStarting
+                    | HostsSignalled { .. }
                     | Cordon { change: CheckFailed(_) | CheckPassed(_), .. }
             )
         }

@@ -30,7 +30,7 @@ impl Driver {
             && !stored.log_ids.contains(&replica.commit)
             && let Some(store) = &self.startup.store
         {
-            store.mark(stored, replica.commit);
+            store.mark(stored, (replica.commit, run_state.committed()));
             self.marked_at = Some(Instant::now());
         }
     }

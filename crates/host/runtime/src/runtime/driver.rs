@@ -138,6 +138,10 @@ impl Driver {
     }
 
     fn carry_out(&mut self, effect: Effect) {
+        // The audit must find whatever the leader has been told, even after a kill.
+        if matches!(effect, Effect::Up(..) | Effect::End(_) | Effect::StartOver(_)) {
+            self.history.settle();
+        }
         match effect {
             Effect::Dial { coordinators, relay, is_direct } => {
                 self.routes.keep(coordinators, relay, is_direct)
@@ -258,6 +262,10 @@ impl Driver {
             self.log_id_file.join(run);
             self.start_shard_store(run);
             self.start_sum_store(run);
+            // A launcher has refused these already, but a host may have none.
+            if let Err(refusal) = spareline_store::check_lasting_keys(spec.store.as_deref()) {
+                self.task_queue.end(Ending::Failed(refusal));
+            }
         }
     }
 

@@ -50,6 +50,8 @@ pub struct Session {
     pub(crate) hearing_at: Now,
     /// The last time at which it is known not to have wanted to leave.
     pub(crate) staying_at: Now,
+    /// Whether its launcher has had a SIGTERM, and has seen it end.
+    pub(crate) has_died_signalled: bool,
     /// When the host last failed, and for how many steps it is quarantined from then on.
     pub(crate) quarantine: (Now, u32),
     pub(crate) told: Told,

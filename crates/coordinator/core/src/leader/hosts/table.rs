@@ -400,6 +400,10 @@ impl HostTable {
         self.sessions[host.index()].relieved_at = now;
     }
 
+    pub fn note_died_signalled(&mut self, host: HostId) {
+        self.sessions[host.index()].has_died_signalled = true;
+    }
+
     pub fn quarantine(&mut self, now: Now, host: HostId, steps: u32) {
         self.sessions[host.index()].quarantine = (now, steps);
     }

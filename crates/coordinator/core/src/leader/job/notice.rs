@@ -138,6 +138,7 @@ impl Notice {
 ///
 /// One SIGTERM looks like that too if the other hosts die around it. So those that have asked must
 /// outnumber those that have died lately without asking. If they do not, the run is only held.
+/// A launcher speaks for its hosts that have died before they could ask.
 pub(super) fn is_job_ending(view: View) -> bool {
     let (mut asked_at, mut last_heard_at, mut spares) = (Vec::new(), Vec::new(), 0);
     let mut has_live_leaver = false;
@@ -146,6 +147,7 @@ pub(super) fn is_job_ending(view: View) -> bool {
         let is_alive = record.role != Role::Dismissed && view.is_alive(host);
         match (record.slot(), session.report.leaving) {
             (Some(_), false) if is_alive => return false,
+            (Some(_), false) if session.has_died_signalled => asked_at.push(session.staying_at),
             (Some(_), false) => last_heard_at.push(view.heard_at(host)),
             (Some(_), true) => {
                 asked_at.push(session.staying_at);

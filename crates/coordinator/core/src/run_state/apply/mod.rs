@@ -85,6 +85,7 @@ impl RunState {
                     self.resize_if_wanted(out);
                     self.reviews.withheld.retain(|_, _| groups == self.spec.groups);
                     self.begin_trials(trials, out);
+                    self.raise_default_min_groups(out);
                 }
             }
             Entry::Review { generation, review, membership } if generation == self.generation => {
