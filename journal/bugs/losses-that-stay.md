@@ -25,7 +25,43 @@ Setting the log aside as damaged would have thrown away a whole run if only `log
 
 This one is bounded. An upload that yields still gets 4% of a full link. Once it is as overdue as a copy that pauses the run, it gets half. Giving it half from the start would slow every run whose link is full and whose checkpoints are frequent.
 
-## Two fixes that are written, but not in use
+## The last group fails
 
-- `experiments/log_id_thread.patch` lets a worker save from memory when its whole file system blocks, which then took 12 s. By our reading the history and the logs still block under `spareline launch`, and the patch slows each commit.
-- `experiments/changes_before_the_loop.patch` also refuses a parameter or buffer that is added or replaced between `Run(...)` and the end of the first pass. Its own 35 tests pass. It could refuse a trainer's set-up, and the trainers' suites have not run with it.
+If the groups get their signals in turn, the last one trains on alone, and may then lose its state or its mount of the store.
+
+**Proof.** Until the last signal comes, the run looks like one whose other machines have been drained, which must train on. The steps since exist only in the last group. To be sure of them, every drain that leaves one group would have to stop the run.
+
+**Weighed, and not built.** A save when the last but one leaves would lose fewer steps. But every pre-emption passes through that state, and the save would then be in the way of the stop's own, which is the far likelier case.
+
+## The store's mount hangs on every machine
+
+The state is only on machines that cannot reach the store, so nothing can put it there. The gradient log has the steps, and the launchers exit 1.
+
+## A grace period that fits one upload
+
+Two uploads that each need over half of the time cannot both end in it. [The last step goes first](../one-deadline-for-a-stop.md#pins), and the launchers exit 1.
+
+## Work that is left to a late main group
+
+The work needs the weights of step n, and the next update overwrites them in every other group. So either all groups wait for the late one without limit, which breaks the 30 s, or the work is lost if that group then dies.
+A kill in the middle of the work, and the death of all three groups that hold that step's hook, leave nobody to do it. In each case the job fails and names the step.
+
+## Work that a clock triggers
+
+A successor runs the same code, and its own clock says that nothing is due. That is also a correct run of the script, in which the first process had found nothing due. Only the dead process knew the difference.
+
+## A clone
+
+A clone's log, folder and store are those of a job that was requeued. A rule that spares the original's checkpoint through any number of the clone's jobs must therefore spare the first checkpoint of every job for good, and the store would grow without limit.
+[The last stop's checkpoint stays](9c8-K10-a-clone-deletes-the-originals-checkpoints.md), which covers one job.
+
+## Rot in the store
+
+Only a read of all bytes shows rot, and it can begin just after the read. A pre-emption has no time for that read, and every machine's launcher would make it. The commands that have the time do make it: `save --durable`, `stop --wait`, `verify`, and now `pin` without a limit.
+
+## Evaluations, buffers and skipped batches
+
+[The proofs for gradients](faulty-arithmetic-that-stays.md) hold for a share of an evaluation and for a buffer too: a value of ordinary size is one that some script gives, and only computing it elsewhere tells.
+Sampling shares as steps are sampled has not been tried. It would find a lasting fault no sooner than the sampled steps of the same GPU do. Other buffers than running statistics may hold a time, so comparing them would halt sound runs.
+
+A batch that ends two machines' processes looks the same whether the batch or both machines are at fault. A third try would move the limit by one, and cost a third machine for each bad batch.

@@ -17,10 +17,19 @@ While no shard at all is written, they may only be large, so the leader allows 5
 
 **Cost.** The shard's size in CPU memory. Beside a hung disk it is up to twice that, because the first snapshot is not cancelled: that disk may only be slow.
 
-**What stays.** The simulator's hung disk stalls only shards. With real processes and every write under the worker's folder blocked, the network thread stood in its write of `log_id`, and nothing was saved.
-With that write on a thread of its own, the save took 12 s and resumed bit for bit. That change was not kept: it adds a thread's wake-up to each commit, and under `spareline launch` the history and the logs are on the same disk, and block the worker too. All three must move together.
+**A frozen file system.** The simulator's hung disk stalls only shards. With real processes and every write under the worker's folder blocked, the network thread stood in its write of `log_id`, and nothing was saved. The history and the logs are on that disk too.
 
-**Tests.** `a_preemption_saves_although_no_host_of_a_rank_can_write_to_its_disk`, `a_preemption_stores_its_last_step_although_no_disk_takes_a_shard`. The simulator's pre-emptions now strike the last group's disks too. Its checker accepts a lone shard of a stop that is in memory, or whose copy was given to a disk that hangs.
+| Option | Verdict |
+|---|---|
+| A thread for `log_id` that the host waits for | Tried first. It adds two wake-ups to each commit, and leaves the other two files. |
+| Logs in memory, which the launcher copies to the disk | Not built. A killed launcher would take its workers' last words along. |
+| **A thread for each file, and a wait only where a promise needs one** | Chosen. |
+
+Nobody waits for `log_id`, which was never synced before the host acted. The history is waited for before the next message to the leader, for 0.1 s at most, so the update's line is written beside the next pass.
+Python's `print` and `logging` wait for 2 s at most. After a wait has run out, none follows until that write has ended, and 16,384 writes are kept meanwhile.
+A native library's own write to stderr, and a file that the script opens, still block their thread. The cost is in [the record of these fixes](what-was-left-of-the-losses.md).
+
+**Tests.** `test_a_job_is_saved_although_its_machine_can_write_no_file`, `a_preemption_saves_although_no_host_of_a_rank_can_write_to_its_disk`, `a_preemption_stores_its_last_step_although_no_disk_takes_a_shard`. The simulator's pre-emptions now strike the last group's disks too. Its checker accepts a lone shard of a stop that is in memory, or whose copy was given to a disk that hangs.
 
 ## The last host but one
 
