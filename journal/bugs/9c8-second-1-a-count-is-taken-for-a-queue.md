@@ -8,6 +8,6 @@ Id: 9c8-second-1. Found by the independent test of the fixes for scripts. It cam
 
 **Fix.** A statistic that training does not read is left alone, and so are the others once each tensor that is filled by that field is known. A script that also looks something up by that field may mean the shards, so its row is never moved: a run that has grown halts instead.
 
-**Test.** `test_only_a_row_that_trains_as_a_queue_is_moved`.
+**Test.** `test_only_a_row_that_training_reads_is_refused`.
 
 **Cost.** A log with a row for each batch adds up two of them after a resize, unless it uses `run.batch_group`. Sums for each shard that training reads need `skip_checks("shared-rows")` in a run that has grown.

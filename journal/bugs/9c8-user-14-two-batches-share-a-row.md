@@ -11,7 +11,7 @@ Id: 9c8-user-14. The independent test of ported scripts showed it.
 A script that follows the old recipe still mixed its rows in silence. In a resized run, `run.step` now moves its row to `batch_group`. It does so only if [training reads it as a queue](9c8-second-1-a-count-is-taken-for-a-queue.md), the source shows that this very statistic is filled by `batch_id.group`,
 only that row is filled, and the tensor has more rows than the first layout has groups. If only some of that is known, a run that has grown halts before that step commits, and names the remedy.
 
-**Tests.** `test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill` and `test_a_row_by_the_batchs_id_is_its_own_after_a_resize` in `test_recipes.py`.
+**Tests.** `test_each_batch_of_a_step_has_a_row_through_a_resize_and_a_kill` and `test_a_row_by_the_batchs_id_is_refused_where_it_is_not_its_own` in `test_recipes.py`.
 
 **Cost.** In a resized run, such a script waits for its statistics once more in each pass. One that wants the sum for each shard skips the check `shared-rows`.
 
