@@ -86,23 +86,23 @@ class Repeat:
 
     def _follow_leads(self) -> int | None:
         """If leads are repeating this group's gradient, the later checks' inputs once they pass."""
-        probes = self._probes
-        is_missing = self._exact not in self._known and not set(self._noisy) <= self._known.keys()
+        probes, known = self._probes, self._known
         name, is_long = probes.gather([uuid4().hex, probes.pass_s >= _LONG_PASS_S])[0]
+        if not is_long or self._exact in known or set(self._noisy) <= known.keys():
+            return None
         ours = json.dumps({"name": name, "bits": self._exact, "sketch": self._sketch.tolist()})
-        for lead, end in (
-            zip(self._leads, self._ends, strict=True) if is_missing and is_long else ()
-        ):
-            is_ours = self._claim(lead, ours)
-            if not (is_ours or self._is_close(lead)):
-                break
-            self._awaited = [end] if is_ours else [*self._awaited, end]
-            if is_ours or set(self._awaited) <= self._known.keys():
-                return None
-            if json.loads(self._known[lead])["bits"] == self._exact:
+        expected = self._noisy[0]
+        for lead, end in zip(self._leads, self._ends, strict=True):
+            if self._claim(lead, ours):
                 self._awaited = [end]
-                return self._exact
-        return self._noisy[0] if self._awaited == self._ends else None
+                return None
+            if json.loads(known[lead])["bits"] == self._exact:
+                self._awaited, expected = [end], self._exact
+                break
+            if not self._is_close(lead):
+                return None
+            self._awaited.append(end)
+        return None if set(self._awaited) <= known.keys() else expected
 
     def _claim(self, key: int, text: str) -> bool:
         """Whether no other group has given the key a text first."""
