@@ -243,8 +243,11 @@ def test_a_successor_imports_early_only_what_the_scripts_variables_cannot_have_c
     options = "--groups 2 --hosts-per-group 2 --spares 1 --coordinators 1"
     cluster.launch(f"{options} {OPTIONS}", HERE / "successor_script.py", cluster.out)
     cluster.train(groups=2)
-    with restarting(cluster, 1, 1) as (_, pid):
+    with restarting(cluster, 1, 1) as (name, pid):
         os.kill(pid, SIGKILL)
+    cluster.until("it was restarted", lambda: cluster.pids().get(name, pid) != pid)
+    early = cluster.out / f"early-{cluster.pids()[name]}"
+    cluster.until("its successor had begun", lambda: early.exists() and early.read_text())
     mate = slots(cluster)[1, 0][1]
     assert (cluster.out / f"early-{mate}").read_text() == "torch"
     assert (cluster.out / f"early-{pid}").read_text() == ""

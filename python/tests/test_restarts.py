@@ -270,9 +270,26 @@ def run_watched(folder, *arguments: str) -> subprocess.CompletedProcess[str]:
     """Starts Python as a launcher does."""
     (site := folder / "site").mkdir(exist_ok=True)
     shutil.copy(Path(__file__).parents[2] / "crates/cli/src/machine/sitecustomize.py", site)
-    env = {**os.environ, "PYTHONPATH": str(site), "PYTHONDONTWRITEBYTECODE": ""}
+    path = f"{site}:{folder / 'libraries'}"
+    env = {**os.environ, "PYTHONPATH": path, "PYTHONDONTWRITEBYTECODE": ""}
     command = [sys.executable, *arguments]
     return subprocess.run(command, cwd=folder, env=env, text=True, capture_output=True)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_successor_runs_no_library_that_has_been_replaced(tmp_path, monkeypatch, is_replaced):
+    """The library replaces itself, and gives the launcher's signal."""
+    (tmp_path / "libraries").mkdir()
+    (tmp_path / "libraries/library.py").write_text(
+        "import os, pathlib, time\n"
+        "reader, writer = os.pipe()\n"
+        "os.write(writer, b'x'), os.dup2(reader, 0), time.sleep(0.05)\n"
+        f"{is_replaced} and pathlib.Path(__file__).write_text('')\n"
+    )
+    monkeypatch.setenv("SPARELINE_EARLY_IMPORTS", "library")
+    monkeypatch.setenv("SPARELINE_STARTED_AT", "0")
+    end = run_watched(tmp_path, "-c", "import sys; print('library' in sys.modules)")
+    assert end.stdout == f"{not is_replaced}\n", end.stderr
 
 
 @pytest.mark.parametrize("own", [None, 7])

@@ -183,9 +183,11 @@ impl Node {
         }
         self.command.stderr(self.stderr.open_for_process()?);
         // After a crash, what a successor has imported may be the very thing that is being repaired.
-        let is_planned = self.life.exit.and_then(|it| it.code()) == Some(RESTART_REQUIRED);
+        let is_sound = self.life.exit.is_some_and(|it| {
+            it.code() == Some(RESTART_REQUIRED) || it.signal() == Some(Signal::KILL.as_raw())
+        });
         let ready =
-            self.successor.take().filter(|_| is_planned).and_then(|it| it.begin(&self.command));
+            self.successor.take().filter(|_| is_sound).and_then(|it| it.begin(&self.command));
         let child = ready.map_or_else(|| spawn(&mut self.command), Ok);
         let child = child.map_err(|error| {
             let cause = format!("cannot start {}: {error}", self.command.get_program().display());
