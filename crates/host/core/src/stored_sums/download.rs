@@ -35,10 +35,11 @@ impl Holders {
         holders
     }
 
-    /// The participant that reads this stripe for the others: one that has it on its own disk, if any has.
+    /// The participant that reads this stripe for the others: one that has it on its own disk, if any has. There is
+    /// none until the leader has named a holder, which it may do only after it has announced the round.
     fn reader(&self, file: SumFile) -> Option<Peer> {
         let (mut holders, turn) = (self.of(file, 0), file.stripe.index as usize);
-        let participants = &self.trees.hosts;
+        let participants = holders.first().map(|_| &self.trees.hosts)?;
         holders.retain(|it| participants.contains(it));
         let choices = if holders.is_empty() { participants } else { &holders };
         choices.get(turn.checked_rem(choices.len())?).copied()

@@ -311,7 +311,7 @@ impl Loader {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{StoredLane, SumSpan};
+    use spareline_protocol::{GroupId, StoredLane, SumSpan};
 
     use super::*;
     use crate::testing::{TIMEOUT, assignment, float, layout, ms, peer, sum_file, view};
@@ -510,6 +510,16 @@ mod tests {
         view.round.generation = Generation(2);
         begin(&mut loader, &view);
         assert!(loader.sum().is_none() && loader.share().is_some());
+    }
+
+    #[test]
+    fn no_host_joins_a_gather_before_it_knows_who_reads() {
+        let (mut loader, mut view) = loading_among(&[0, 1]);
+        view.round.zones = [(GroupId(0), "b"), (GroupId(1), "a")].into_iter().collect();
+        loader.has_own_exchange = true;
+        loader.set_sources(Vec::new());
+        loader.begin_round(&view, Some(&Layout { wants_transfer: true, ..layout() }));
+        assert!(loader.share().is_none());
     }
 
     #[test]
