@@ -76,6 +76,7 @@ To see where a step's time goes, read [the fourth table](the-fourth-table.md). T
 | [One warm-up pass](one-warm-up-pass.md) | Each check of a script runs once for the job, and not in every process. |
 | [A faster replay](a-faster-replay.md) | Stored gradients are fetched ahead, and gathered over NCCL. |
 | [Replayed steps that share a round](steps-that-share-a-round.md) | Why the log was not what made a replay slow, and what kills, resyncs and restores cost now. |
+| [A replay along trees](a-replay-along-trees.md) | Why a replay of 480 groups was slow and evicted healthy workers, and why a replayed step has no main group. |
 | [Pacing a return](pacing-a-return.md) | The run slows down for a group that could never catch up. |
 | [Restarting a sick process](restarting-a-sick-process.md) | A new process comes before any blame. |
 | **The step** | |

@@ -188,6 +188,19 @@ fn a_replay_has_deputies_too() {
 }
 
 #[test]
+fn a_replay_does_not_repeat_finished_work_on_a_state_that_it_has_yet_to_check() {
+    let mut world = exporting(Shape::plain(3, 1), WORK);
+    assert_eq!(commit_within(&mut world, 10), (1, true, false));
+    for node in world.host_nodes() {
+        let crash = Fault::Crash { node, disk: Disk::Kept, loses_power: false };
+        world.inflict(crash, Duration::from_secs(1));
+    }
+    assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() > Step(12)), Ok(true));
+    assert!(world.counts().replayed_steps >= STEP.0);
+    assert_eq!(world.hooks(STEP).0.len(), 1);
+}
+
+#[test]
 fn a_preemption_releases_the_deputies_and_saves() {
     for mut shape in shapes(2) {
         shape.spec.store = Some("store".into());

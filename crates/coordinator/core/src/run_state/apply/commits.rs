@@ -100,7 +100,9 @@ impl RunState {
             self.recent.pop_front();
         }
         let restore = self.restore;
-        let main_group = self.first_owner(&contributors.without(&idle), next);
+        let main_group = self
+            .first_owner(&contributors.without(&idle), next)
+            .filter(|_| !self.is_work_done(step));
         if is_new {
             self.debt = main_group.map(|owner| self.new_debt(step, owner));
         }
