@@ -402,11 +402,6 @@ fn a_silent_host_is_evicted_when_its_gradient_is_due_and_not_when_the_step_is() 
     let mut shape = Shape { ballast_bytes: 1_100_000, parameters: 1 << 30, ..Shape::plain(4, 1) };
     shape.link_bytes_per_s = Some(2_000_000);
     let mut world = at_step(shape, 0, 10);
-    // A leader that has not seen a machine stay silent first waits for the price of its eviction: 3.6 s.
-    world.inflict(Fault::Pause(holder(&world, "g2r0")), FOR_GOOD);
-    let has_left = |it: &World| it.run_state().unwrap().participants().len() < 4;
-    assert_eq!(world.run_until(secs(4), has_left), Ok(true));
-    assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() >= Step(40)), Ok(true));
     assert_eq!(world.run_for(Duration::from_millis(600)), Ok(()));
     world.inflict(Fault::Pause(holder(&world, "g1r0")), LIMIT);
     assert_eq!(world.run_for(Duration::from_millis(400)), Ok(()));

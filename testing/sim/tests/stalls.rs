@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Cause, Change};
 use spareline_protocol::Step;
-use spareline_sim::{Disk, Fault, Shape, World};
+use spareline_sim::{Disk, Fault, Script, Shape, World};
 
 use crate::staging::{FOR_GOOD, at_step, holder};
 
@@ -30,6 +30,17 @@ fn causes(world: &mut World, steps: u64) -> Vec<Cause> {
     world.take_changes().into_iter().filter_map(cause).collect()
 }
 
+/// The same after stalls from which the leader has learnt to wait for 3 s.
+fn stalling_cluster(ranks: u32) -> World {
+    let mut world = cluster(ranks);
+    for slot in ["g5r0", "g6r0"] {
+        world.inflict(Fault::Pause(holder(&world, slot)), ms(2000));
+        causes(&mut world, 10);
+    }
+    assert_eq!(world.run_state().unwrap().participants().len(), 8);
+    world
+}
+
 fn is_evicted_within(world: &mut World, time: Duration) -> bool {
     world.run_until(time, |it| it.run_state().unwrap().participants().len() < 8).unwrap()
 }
@@ -37,7 +48,7 @@ fn is_evicted_within(world: &mut World, time: Duration) -> bool {
 #[test]
 fn a_stall_that_costs_less_than_an_eviction_is_waited_for_at_any_point_of_a_step() {
     for ranks in [1, 4] {
-        let mut world = cluster(ranks);
+        let mut world = stalling_cluster(ranks);
         for nth in 0..12 {
             assert_eq!(world.run_for(ms(87 * u64::from(nth))), Ok(()));
             let node = holder(&world, &format!("g{}r{}", nth % 8, nth % ranks));
@@ -57,7 +68,7 @@ fn a_process_that_has_died_is_not_waited_for() {
 
 #[test]
 fn an_eviction_ends_the_wait_for_other_silent_hosts() {
-    let mut world = cluster(1);
+    let mut world = stalling_cluster(1);
     for slot in ["g1r0", "g2r0"] {
         world.inflict(Fault::Pause(holder(&world, slot)), FOR_GOOD);
         assert_eq!(world.run_for(ms(1000)), Ok(()));
@@ -70,9 +81,9 @@ fn an_eviction_ends_the_wait_for_other_silent_hosts() {
 #[test]
 fn the_leader_learns_whether_silent_hosts_come_back() {
     let mut world = cluster(1);
-    for (slot, is_first) in [("g1r0", true), ("g2r0", false)] {
+    for slot in ["g1r0", "g2r0"] {
         world.inflict(Fault::Pause(holder(&world, slot)), FOR_GOOD);
-        assert_eq!(is_evicted_within(&mut world, ms(1500)), !is_first);
+        assert!(is_evicted_within(&mut world, ms(1500)));
         assert_eq!(causes(&mut world, 10), [Cause::Silent]);
     }
     let evictions = ["g3r0", "g4r0", "g5r0", "g6r0", "g7r0"].map(|slot| {
@@ -122,6 +133,36 @@ fn with_long_steps(connect_time: Duration) -> World {
     (shape.compute_time, shape.spec.timeouts.reduce) = (ms(20_000), ms(15_000));
     (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 0.0);
     at_step(shape, 0, 8)
+}
+
+#[test]
+fn the_first_lost_machine_is_evicted_at_once_however_long_the_steps() {
+    for lost_after in [ms(1000), ms(18_000), ms(19_800)] {
+        let mut world = with_long_steps(ms(1500));
+        assert_eq!(world.run_for(lost_after), Ok(()));
+        world.inflict(Fault::Pause(holder(&world, "g1r0")), FOR_GOOD);
+        let is_out = |it: &World| it.run_state().unwrap().participants().len() < 3;
+        assert_eq!(world.run_until(ms(1600), is_out), Ok(true), "{lost_after:?}");
+    }
+}
+
+/// Another group then needs a pass to get to that work, or a deputy begins its own only then.
+#[test]
+fn a_main_group_that_hangs_after_its_step_leaves_the_time_for_the_passes_that_follow() {
+    for (is_in_hook, ranks, pass_s) in [(false, 1, 13), (false, 2, 13), (true, 2, 6)] {
+        let mut shape =
+            Shape { own_exchange: true, connect_time: ms(1500), ..Shape::plain(3, ranks) };
+        (shape.compute_time, shape.spec.timeouts.reduce) = (ms(1000 * pass_s), ms(15_000));
+        (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 0.0);
+        let (is_declared, has_barrier, follow_up_time) = (false, false, ms(1000));
+        shape.script =
+            Some(Script { every: 8, follow_up_time, is_declared, has_barrier, is_in_hook });
+        let mut world = at_step(shape, 0, 8);
+        assert_eq!(world.run_for(ms(500)), Ok(()));
+        world.inflict(Fault::Hang { node: holder(&world, "g0r0"), is_deaf: true }, FOR_GOOD);
+        let is_on_time = world.run_until(ms(29_500 + 1000 * pass_s), |it| it.committed() > Step(8));
+        assert_eq!(is_on_time, Ok(true), "{is_in_hook} with {ranks} ranks");
+    }
 }
 
 #[test]

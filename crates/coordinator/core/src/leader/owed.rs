@@ -185,6 +185,24 @@ pub(super) fn is_repeating(view: View, host: HostId) -> bool {
     view.run_state.debt().is_some_and(is_heir)
 }
 
+/// How many passes the step would need after this group's eviction, if that is the first owner and has not finished.
+pub(super) fn passes_after_loss(view: View, group: GroupId) -> Option<u32> {
+    let is_first_owner = |it: &&Debt| (it.owner, it.handovers, it.is_lost) == (group, 0, false);
+    let debt = view.run_state.debt().filter(is_first_owner)?;
+    let mut reports = view.speakers(group).map(|it| &view.session(it).report);
+    let report = reports.find(|it| it.follow_up.is_some_and(|it| it.finished != debt.step))?;
+    // The next owner drops its gradient for the repeat, and may need a pass to get to that work.
+    let repeat = 2 - u32::from(report.follow_up?.takes_from_late_owner);
+    let has_deputy = view.run_state.deputies().any(|it| waits_in_hook(view, it));
+    Some(match (has_deputy, debt.processes.len()) {
+        _ if report.activity.is_at_work => 1,
+        (false, _) => repeat,
+        // A deputy begins its pass only then. With a single rank it needs no repeat.
+        (true, 1) => 1,
+        (true, _) => 1 + repeat,
+    })
+}
+
 /// How long an owner that has not finished gets at least, since a hang and a slow save look alike.
 pub(super) fn time_to_show_work(view: View, host: HostId) -> Duration {
     let owes = |debt: &Debt| {

@@ -90,9 +90,21 @@ impl View<'_> {
 
     /// The longest wait for a late host that leaves the time to evict it, connect again and redo the exchange.
     pub(crate) fn wait_max(&self) -> Duration {
-        let (late_max, unit) = (self.timeouts().late_max, self.budget().unit);
+        self.time_to_spare().min(self.timeouts().late_max)
+    }
+
+    fn time_to_spare(&self) -> Duration {
+        let unit = self.budget().unit;
         let after = self.price_of_change() + self.time_to_redo() + unit / 2;
-        (unit * 6).saturating_sub(after).clamp(late_max / 4, late_max)
+        (unit * 6).saturating_sub(after).clamp(self.timeouts().late_max / 4, unit * 5)
+    }
+
+    /// The last moment for an eviction after which the step needs so many more passes. It is no sooner than a
+    /// script's logging may end, which has 10 s after an update.
+    pub(crate) fn last_start_of_passes(&self, count: u32, update: Duration) -> Now {
+        let (timing, least) = (self.timing(), self.budget().unit * 5 / 2);
+        let left = self.time_to_spare().saturating_sub(timing.step.get() * count.saturating_sub(1));
+        timing.script_progressed_at.max(timing.step_began_at + update) + left.max(least)
     }
 
     /// The same for a wait that began at this time, when the step may have been late already, also under an

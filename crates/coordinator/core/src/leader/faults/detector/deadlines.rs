@@ -63,6 +63,19 @@ impl Deadline {
         Self { host, activity, limit, peers_took }
     }
 
+    /// Leaves the step the time for so many passes after the eviction. Declared code keeps its own limit.
+    fn before_passes(self, view: View, count: u32) -> Self {
+        let updates = lane(view, self.host).filter_map(|it| it.times.get(HostPhase::Update));
+        let last_start = view.last_start_of_passes(count, median(updates).unwrap_or_default());
+        let Activity { phase, elapsed, .. } = self.activity;
+        match view.heard_at(self.host).checked_sub(last_start) {
+            Some(excess) if matches!(phase, HostPhase::Update | HostPhase::Compute) => {
+                Self { limit: self.limit.min(elapsed.saturating_sub(excess)), ..self }
+            }
+            _ => self,
+        }
+    }
+
     fn is_missed(&self) -> bool {
         self.activity.elapsed > self.limit
     }
@@ -161,10 +174,12 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
             // Declared code has a limit of its own, which the rank's mates must not extend.
             let is_untimed =
                 is_update_untimed && !view.speakers(group).any(|it| is_in(it, HostPhase::UserCode));
+            let passes = owed::passes_after_loss(view, group).filter(|_| progress.finished > 0);
             let ranks = view.speakers(group).filter(is_pending).map(|it| {
                 let is_long = is_untimed && is_in(it, HostPhase::Update);
                 let least = view.timeouts().late_max * u32::from(is_long);
-                Deadline::new(view, it, compute, margin.max(least))
+                let deadline = Deadline::new(view, it, compute, margin.max(least));
+                passes.map_or(deadline, |count| deadline.before_passes(view, count))
             });
             out.extend(check_group(view, ranks, Severity::Blocking, Cause::Late));
         }

@@ -197,7 +197,8 @@ pub fn patience_with_silence(view: View) -> Duration {
             // A run that must pause for the group goes on with it, and misses none of its batches.
             let absent = usize::from(view.run_state.participants().len() > view.quorum());
             let price = view.price_of_eviction(group, absent, timing.step.get());
-            timing.silences.best_wait(least_silence(view), view.wait_max(), price)
+            let most = view.wait_max().min(view.timeouts().heartbeat_max);
+            timing.silences.best_wait(least_silence(view), most, price)
         }
         None => Duration::ZERO,
     }

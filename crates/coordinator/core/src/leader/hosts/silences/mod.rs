@@ -2,8 +2,8 @@
 //!
 //! Silence does not say whether a machine has stalled or is lost. Waiting for a stall saves an eviction, and
 //! waiting for a loss only puts that off. So the leader remembers how the latest silences have ended, and waits
-//! for as long as would have cost least over all of them. While that leaves a choice, it waits as long as the
-//! eviction would cost. A new leader begins anew.
+//! for as long as would have cost least over all of them. A lost machine is the commonest fault, so a leader that
+//! has seen few silences counts one among them. Only stalls that it has seen make it wait beyond the timeouts.
 
 mod watch;
 
@@ -15,6 +15,7 @@ use std::{
 use spareline_protocol::{HostId, Incarnation, Now};
 
 const SILENCES_KEPT: usize = 32;
+const SILENCES_TO_RELY_ON: usize = 4;
 /// The next stall may well be this much longer than those that were seen.
 const HEADROOM: f64 = 1.5;
 
@@ -72,9 +73,11 @@ impl Silences {
 }
 
 fn best_wait(lengths: &[Duration], least: Duration, most: Duration, price: Duration) -> Duration {
-    let cost = |wait| lengths.iter().map(move |&it| if it <= wait { it } else { wait + price });
+    let loss = (lengths.len() < SILENCES_TO_RELY_ON).then_some(&Duration::MAX);
+    let silences = || lengths.iter().chain(loss);
+    let cost = |wait| silences().map(move |&it| if it <= wait { it } else { wait + price });
     let stalls = lengths.iter().filter(|&&it| it <= most).map(|it| it.mul_f64(HEADROOM));
-    let waits = stalls.chain([least, price]).map(|it| it.clamp(least, most));
+    let waits = stalls.chain([least]).map(|it| it.clamp(least, most));
     let best = waits.min_by_key(|&it| (cost(it).sum::<Duration>(), std::cmp::Reverse(it)));
     best.unwrap_or(least)
 }
@@ -87,19 +90,25 @@ mod tests {
     #[test]
     fn the_wait_is_what_would_have_cost_least() {
         const LOST: u64 = u64::MAX;
-        let rows: [(&str, &[u64], u64); 7] = [
-            ("nothing is known", &[], 3000),
-            ("all have come back", &[500, 1000], 3000),
+        let rows: [(&str, &[u64], u64); 8] = [
+            ("nothing is known", &[], 350),
+            ("all have come back", &[500, 1000], 1500),
             ("none has", &[LOST], 350),
-            ("some have", &[LOST, 1000, 600], 1500),
+            ("some have", &[LOST, 1000, 1000, 600], 1500),
             ("too few have", &[LOST, LOST, LOST, 1000], 350),
             ("they take longer than an eviction", &[8000, 9000], 350),
-            ("one does, and the others make up for it", &[2000, 2000, 4000], 6000),
+            ("one long stall does not pay for the next loss", &[2000], 350),
+            (
+                "one outlasts an eviction, and the others make up for it",
+                &[2000, 2000, 2000, 4000],
+                6000,
+            ),
         ];
         for (name, lengths, wait) in rows {
             let lengths = Vec::from_iter(lengths.iter().map(|&it| ms(it)));
             assert_eq!(best_wait(&lengths, ms(350), ms(20_000), ms(3000)), ms(wait), "{name}");
         }
-        assert_eq!(best_wait(&[], ms(350), ms(20_000), ms(60_000)), ms(20_000));
+        assert_eq!(best_wait(&[], ms(350), ms(6000), ms(60_000)), ms(350));
+        assert_eq!(best_wait(&[ms(5000)], ms(350), ms(6000), ms(60_000)), ms(6000));
     }
 }
