@@ -299,3 +299,32 @@ fn a_spare_from_another_domain_is_taken_only_for_twice_the_delay() {
     });
     assert!(near < 22 && (30..40).contains(&distant), "{near} and {distant} steps");
 }
+
+/// A sharded model's ranks run their warm-up pass together, once the spare has the slot.
+fn with_meetings(meeting_time: Duration) -> World {
+    let mut shape =
+        Shape { meeting_time, has_collectives: true, own_exchange: true, ..Shape::plain(4, 2) };
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 0.0);
+    let mut world = at_step(shape, 0, 12);
+    world.delay(holder(&world, "g1r1"), StepPhase::Pass, |_| ms(100));
+    world
+}
+
+#[test]
+fn the_first_swap_has_the_groups_warm_up_in_its_price() {
+    let mut world = with_meetings(ms(1300));
+    assert_eq!(train(&mut world, 16), Outcome::default());
+    assert_eq!(train(&mut world, 12), one_swap(StepPhase::Pass));
+}
+
+#[test]
+fn no_step_waits_for_a_warm_up_that_takes_longer_than_a_late_group_may() {
+    let mut world = with_meetings(ms(5000));
+    let slow = holder(&world, "g1r1");
+    for _ in 0..50 {
+        let step = world.committed();
+        assert_eq!(world.run_until(ms(3000), |it| it.committed() > step), Ok(true));
+    }
+    assert_ne!(holder(&world, "g1r1"), slow);
+    assert_eq!(world.run_state().unwrap().contributors().len(), 4);
+}

@@ -53,13 +53,32 @@ impl View<'_> {
 
     /// What it costs to give this participant's slot to a spare. The spare's first step is a trial.
     pub(crate) fn price_of_swap(&self, host: HostId) -> Duration {
-        let arrival = self.price_of_arrival();
-        let absence = match self.needs_group(host) {
-            NeedsGroup::ToCompute => Duration::ZERO,
-            _ => self.price_of_change() + self.share_of(self.time_to_return(host)),
+        let (arrival, change) = (self.price_of_arrival(), self.price_of_change());
+        let (step, meeting) = (self.timing().step.get(), self.time_to_meet(host));
+        let stall = match self.needs_group(host) {
+            NeedsGroup::ToCompute if self.can_meet_in_step(host) => arrival.max(change + meeting),
+            NeedsGroup::ToCompute => arrival + change + self.share_of(meeting + step),
+            _ => arrival + change + self.share_of(self.time_to_return(host)),
         };
-        let swap = arrival + absence + self.share_of(self.timing().step.get());
+        let swap = stall + self.share_of(step);
         swap.max(self.timeouts().swap_min) * if self.are_spares_distant(host) { 2 } else { 1 }
+    }
+
+    /// Whether a step may wait while this participant's group meets a successor, as it would for a late group.
+    pub(crate) fn can_meet_in_step(&self, host: HostId) -> bool {
+        let price =
+            self.group(host).map(|it| self.price_of_eviction(it, 1, self.timing().step.get()));
+        let most = price.unwrap_or_default().max(self.heartbeat_timeout * 2).min(self.wait_max());
+        self.time_to_meet(host) <= most
+    }
+
+    /// How long the host's group needs to connect with a new rank. If the model is built for a rank, they then
+    /// run a warm-up pass together.
+    fn time_to_meet(&self, host: HostId) -> Duration {
+        let took = |phase| self.activity(host).times.get(phase).unwrap_or_default();
+        let has_warm_up =
+            self.session(host).report.built.is_some() && self.run_state.spec().hosts_per_group > 1;
+        took(HostPhase::Rendezvous).max(took(HostPhase::Compute) * u32::from(has_warm_up))
     }
 
     /// Whether every spare would take the host's group out of its zone, or its neighbours out of their domain. It

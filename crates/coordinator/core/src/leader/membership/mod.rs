@@ -121,6 +121,7 @@ impl Roster {
         let swap_for = |slot| self.scheduler(view, &[], recovery).swap_for(slot);
         faults.evict_at_commit(view, swap_for, &mut membership);
         self.release_leavers(view, recovery, &mut membership);
+        release_for_long_meetings(view, &mut membership);
         membership
     }
 
@@ -235,4 +236,15 @@ fn unreplaced(view: View) -> impl Iterator<Item = GroupId> {
     let assignments = view.run_state.assignments();
     let slots = view.leavers().into_iter().filter_map(|host| assignments.host(host).slot());
     slots.filter(|slot| !assignments.replacements().contains_key(slot)).map(|slot| slot.group)
+}
+
+/// Takes out a group that changes a host, if all would wait too long for its ranks to warm up together.
+fn release_for_long_meetings(view: View, membership: &mut Membership) {
+    let holders =
+        membership.moves.iter().filter_map(|to| view.run_state.assignments().holder(to.slot));
+    for group in holders.filter(|&it| !view.can_meet_in_step(it)).filter_map(|it| view.group(it)) {
+        if membership.participants.len() > view.quorum() {
+            membership.participants.remove(group);
+        }
+    }
 }
