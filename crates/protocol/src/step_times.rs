@@ -67,6 +67,8 @@ impl StepPhase {
     /// Those before the exchange in which a host waits for no other.
     pub const OWN: [Self; 6] =
         [Self::Snapshot, Self::Update, Self::Script, Self::Load, Self::Pass, Self::Checks];
+    /// Those of them that another machine might get through sooner.
+    pub const WORK: [Self; 4] = [Self::Update, Self::Load, Self::Pass, Self::Checks];
 
     /// The name in JSON and in metrics.
     pub fn name(self) -> &'static str {
@@ -229,11 +231,13 @@ impl FromIterator<(StepPhase, Duration)> for StepTimes {
 /// When the first eighth of some hosts had reached a milestone, when the second had, and so on.
 pub type Octiles = [Micros; 8];
 
-/// The times of one section's ranks. Its size does not depend on how many those are.
+/// The times of one section's ranks. Only `work` grows with their number, by three bytes or so.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SectionTimes {
     /// The rank that took longest in [`StepPhase::OWN`]. The others may have waited for it.
     pub busiest: (Rank, StepTimes),
+    /// Each rank's time in [`StepPhase::WORK`]. In an uneven pipeline, a slow rank need not be the busiest.
+    pub work: Vec<Micros>,
     /// The rank that voted last.
     pub last_voter: (Rank, StepTimes),
     /// The mean over the ranks. For `Sync` it is over those that have synced a part.
@@ -268,6 +272,7 @@ impl SectionTimes {
         };
         Some(Self {
             busiest: most(|it| it.total(&StepPhase::OWN))?,
+            work: ranks.clone().map(|it| it.1.total(&StepPhase::WORK).into()).collect(),
             last_voter: most(|it| it.until_end_of(StepPhase::Standby))?,
             mean: StepPhase::ALL.into_iter().map(mean).collect(),
             longest: StepPhase::ALL.map(longest),

@@ -52,8 +52,17 @@ impl Cluster {
     }
 
     pub fn on_machines(machine: impl Fn(usize) -> usize) -> Self {
+        Self::of(machine, None)
+    }
+
+    pub fn with_relays(relays: bool) -> Self {
+        Self::of(|host| host, Some(relays))
+    }
+
+    fn of(machine: impl Fn(usize) -> usize, relays: Option<bool>) -> Self {
         let placed = |n| Identity { machine: format!("m{}", machine(n)), ..identity(n) };
-        let spec = RunSpec { groups: 8, hosts_per_group: 3, min_groups: 6, ..RunSpec::default() };
+        let spec =
+            RunSpec { groups: 8, hosts_per_group: 3, min_groups: 6, relays, ..RunSpec::default() };
         let run_state = RunState::new(RunId(1), spec.clone(), LogId::default());
         let mut cluster = Self { leader: Leader::new(Now::ZERO, 1, &run_state, 0), run_state };
         cluster.append(Entry::Join {

@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{GroupId, GroupSet, HostId, Rank, Slot, StepPhase, StepTimes};
 
+use super::sections;
 use crate::{
     leader::hosts::{timing::median, votes::Votes},
     run_state::RunState,
@@ -37,6 +38,9 @@ const OF_MACHINE: [StepPhase; 6] = {
     use StepPhase::{Checks, Collectives, Disk, Load, Pass, Update};
     [Update, Load, Pass, Collectives, Checks, Disk]
 };
+
+/// So many of the latest groups are compared rank by rank behind their leads.
+const LATE_GROUPS_MAX: usize = 8;
 
 /// What one commit has waited for.
 pub(crate) struct Delays {
@@ -88,6 +92,9 @@ pub(crate) fn find(run_state: &RunState, votes: &Votes, groups: &GroupSet) -> Ve
         Some(Arrival { at: ends.max()?, slot: slot(group, rank), times, usual: &usual[&lane] })
     };
     let mut delays = share_out(run_state, groups.iter().filter_map(gradient).collect(), &before);
+    if run_state.spec().uses_relays() {
+        look_into_sections(run_state, votes, &mut delays);
+    }
 
     // A slow link delays all groups alike, so only a receiver can name its sender.
     let senders = run_state.spec().ranks().filter_map(|it| votes.laggard(it));
@@ -116,6 +123,22 @@ pub(crate) fn find(run_state: &RunState, votes: &Votes, groups: &GroupSet) -> Ve
     });
     delays.extend(share_out(run_state, arrivals.collect(), &after));
     delays
+}
+
+/// Gives each delay to the rank whose work was furthest above its peers'. `delays` has the latest group last.
+fn look_into_sections(run_state: &RunState, votes: &Votes, delays: &mut [Delay]) {
+    let slot_of = |delay: &Delay| run_state.assignments().host(delay.host).slot();
+    let on_time = delays.iter().rev().filter(|it| it.cost.is_zero()).filter_map(slot_of);
+    let usual = sections::usual_work(votes, on_time.map(|it| it.group));
+    let is_of_machine = |it: &&mut Delay| !it.cost.is_zero() && OF_MACHINE.contains(&it.phase);
+    for delay in delays.iter_mut().rev().take(LATE_GROUPS_MAX).filter(is_of_machine) {
+        if let Some((slot, phase)) =
+            slot_of(delay).and_then(|it| sections::other_culprit(votes, &usual, it))
+            && let Some(host) = run_state.assignments().holder(slot)
+        {
+            (delay.host, delay.phase) = (host, phase);
+        }
+    }
 }
 
 fn medians(times: &[&StepTimes], phases: &[StepPhase]) -> StepTimes {
@@ -175,9 +198,13 @@ mod tests {
     /// The first rank of each group has most to do, and still has when the last one of g1 is slow.
     #[test]
     fn the_delay_of_an_uneven_pipeline_is_that_of_the_stage_which_is_slower_than_its_peers() {
+        [false, true].into_iter().for_each(check_uneven_pipeline);
+    }
+
+    fn check_uneven_pipeline(has_leads: bool) {
         use StepPhase::{Collectives, Pass};
-        let (cluster, slow) = (Cluster::new(), "g1r2".parse().unwrap());
-        let run_state = &cluster.run_state;
+        let cluster = Cluster::with_relays(has_leads);
+        let (run_state, slow) = (&cluster.run_state, "g1r2".parse().unwrap());
         let mut votes = Votes::new(run_state);
         for slot in run_state.spec().slots() {
             let pass = if slot.rank == Rank(0) { 800 } else { 400 } + 200 * u64::from(slot == slow);

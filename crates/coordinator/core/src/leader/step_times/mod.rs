@@ -6,6 +6,7 @@
 
 mod delays;
 mod ledger;
+mod sections;
 mod summary;
 
 use std::collections::VecDeque;
