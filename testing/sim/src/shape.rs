@@ -65,6 +65,8 @@ pub struct Shape {
     pub machine_size: u32,
     /// Whether all hosts name the same failure domain, as in a job that fits under one switch.
     pub names_one_domain: bool,
+    /// The domains take turns among so many zones. With 0, no host names a zone.
+    pub sites: u32,
     /// Whether each host is started with the slot that it is to have.
     pub has_placement_hints: bool,
     /// Otherwise only the hosts can tell the coordinators what the store holds.
@@ -143,6 +145,7 @@ impl Shape {
             spares_per_domain: 1,
             machine_size: 1,
             names_one_domain: false,
+            sites: 0,
             has_placement_hints: true,
             coordinators_see_store: true,
             last_step: None,
@@ -197,6 +200,7 @@ impl Shape {
             spares_per_domain: rng.pick(&[0, 1, 1, if spec.slot_count() > 8 { 0 } else { 2 }]),
             machine_size: 1,
             names_one_domain: false,
+            sites: 0,
             has_placement_hints: rng.chance(0.5),
             coordinators_see_store: rng.chance(0.7),
             last_step: rng.chance(0.06).then(|| Step(rng.within(1..=40).into())),

@@ -35,8 +35,15 @@ impl World {
         self.process(Self::node_of(peer)).life == Some(peer.incarnation.0)
     }
 
+    /// The zone that a host names.
+    pub fn zone_of(&self, node: Node) -> String {
+        let site = self.hosts[node.0].domain.checked_rem(self.shape.sites);
+        site.map(|it| format!("site{it}")).unwrap_or_default()
+    }
+
     pub(crate) fn start_host(&mut self, node: Node) {
-        let (peer, foreign) = (self.peer_of(node), self.foreign_folder(node));
+        let (peer, foreign, zone) =
+            (self.peer_of(node), self.foreign_folder(node), self.zone_of(node));
         let host = &mut self.hosts[node.0];
         host.is_stray = foreign.is_some();
         if std::mem::take(&mut host.is_handed_back) {
@@ -46,7 +53,7 @@ impl World {
             name: host.name.clone(),
             domain: format!("d{}", if self.shape.names_one_domain { 0 } else { host.domain }),
             machine: format!("d{}m{}", host.domain, host.chassis),
-            zone: String::new(),
+            zone,
             machine_hosts: self.shape.machine_size,
             run_name: None,
             peer,

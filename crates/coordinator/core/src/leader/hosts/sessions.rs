@@ -103,7 +103,7 @@ impl Rejoin {
     }
 }
 
-/// When a host last reported each stage on its way into training. Only operators are shown these.
+/// When a host last reported each stage on its way into training. Operators are shown these.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Stages {
     process: Option<Incarnation>,

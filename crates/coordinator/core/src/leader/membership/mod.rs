@@ -7,6 +7,7 @@
 
 mod cordoned;
 mod departures;
+mod domains;
 mod leavers;
 mod pacing;
 mod reliability;

@@ -7,6 +7,7 @@ use spareline_protocol::{
 };
 
 use super::{
+    domains,
     leavers::{Leavers, has_quorum_of_stayers, stuck_handover},
     reliability::Reliability,
 };
@@ -509,6 +510,7 @@ impl Scheduler<'_> {
             {
                 Health::Suspect
             }
+            Presence::Closed if domains::is_awaited(view, host, slot) => Health::Suspect,
             Presence::Closed => Health::Failed,
             Presence::Silent if view.silent_for(host) > grace() => Health::Failed,
             _ if record.blamed == Some(Cause::Silent)
