@@ -25,13 +25,13 @@ use crate::view::ClusterView;
 /// After a blackout no host has the state, and each would dial its whole lane in vain. So in a pause of a large
 /// run it asks only the hosts that the leader names, and its neighbours, who may have a state that the leader
 /// has not heard of. A replay then finds those connections open.
-pub fn state_sources(view: &ClusterView) -> [Vec<Peer>; 3] {
+pub fn state_sources(view: &ClusterView) -> [Vec<Peer>; 4] {
     if !(view.is_paused() && view.lane().peers.len() > Lane::SEARCHED_HOSTS_MAX) {
         return view.recovery_sources();
     }
     let named = view.outside_sources.iter().copied().filter(|&it| it != view.me());
     let trees = Trees::among(view, (0..view.lane().peers.len() as u32).map(GroupId));
-    [named.collect(), trees.neighbours(), Vec::new()]
+    [named.collect(), trees.neighbours(), Vec::new(), Vec::new()]
 }
 
 #[derive(Debug, Default)]

@@ -80,8 +80,8 @@ pub trait Hosts {
     fn is_alive(&self, host: HostId) -> bool {
         self.get(host).alive
     }
-    /// The first name of its zone, such as its site. It is empty in a run without zones.
-    fn outermost_zone(&self, host: HostId) -> &str;
+    /// Its zone, which is empty in a run without zones.
+    fn zone(&self, host: HostId) -> &str;
     /// The host that holds a slot.
     fn holder(&self, slot: Slot) -> Option<HostId>;
     /// Those that are absent or leaving, or are neither in a slot nor empty spares, in ascending order.
@@ -103,8 +103,8 @@ impl Hosts for AfterMoves<'_> {
         HostView { slot: self.1.get(&host).copied().or(view.slot), ..view }
     }
 
-    fn outermost_zone(&self, host: HostId) -> &str {
-        self.0.outermost_zone(host)
+    fn zone(&self, host: HostId) -> &str {
+        self.0.zone(host)
     }
 
     fn holder(&self, slot: Slot) -> Option<HostId> {

@@ -1,8 +1,9 @@
 //! Chooses the hosts that keep the two copies of a shard.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use spareline_protocol::{HostId, Now};
+use itertools::Itertools;
+use spareline_protocol::{HostId, Now, outermost_zone};
 
 use super::{ClusterView, HostView, inventories::Inventories, pace::SHARDS_MAX};
 use crate::run_state::{Site, Spread};
@@ -69,6 +70,8 @@ impl Separation {
 #[derive(Default)]
 pub struct RoundRobin {
     queue: VecDeque<HostId>,
+    /// The same hosts by zone. It is empty unless the run has several zones, and all in one site.
+    pods: BTreeMap<String, VecDeque<HostId>>,
     /// When a search of all hosts last found none in another site. One such search a poll is enough.
     lacked_site_at: Option<Now>,
 }
@@ -89,11 +92,18 @@ impl RoundRobin {
             hosts_seen[machine] += 1;
         }
         self.queue.extend(by_lap.into_iter().flatten());
+        self.pods.clear();
+        let zones = || cluster.host_ids().map(|it| cluster.hosts.zone(it));
+        if zones().map(outermost_zone).all_equal() && !zones().all_equal() {
+            let pods = self.queue.iter().copied().into_group_map_by(|&it| cluster.hosts.zone(it));
+            self.pods.extend(pods.into_iter().map(|(zone, hosts)| (zone.into(), hosts.into())));
+        }
     }
 
     /// The host that has waited longest among those far enough from one of `holders`, if any.
     ///
-    /// A host in another site goes first, so that the checkpoint outlives the loss of one.
+    /// A host in another site goes first, so that the checkpoint outlives the loss of one. Within a single
+    /// site one of the holder's own pod does, so that the copy crosses no uplink.
     /// A spare comes after the assigned hosts, since it may yet take the rank of the other copy.
     /// Quarantined hosts come after those, then hosts that are leaving, and last those whose disk hangs.
     pub fn next(
@@ -114,46 +124,65 @@ impl RoundRobin {
                 && inventories.can_write(host)
         };
         let is_assigned = |host| cluster.host(host).is_some_and(|view| view.slot.is_some());
-        let zone = |host| cluster.hosts.outermost_zone(host);
-        let seeks_site = self.lacked_site_at != Some(now);
+        let zone = |host| outermost_zone(cluster.hosts.zone(host));
+        let seeks_site = self.lacked_site_at != Some(now) && self.pods.is_empty();
         let shares_zone = |host| {
             seeks_site
                 && !zone(host).is_empty()
                 && !holders.is_empty()
                 && holders.iter().all(|&it| zone(it) == zone(host))
         };
-        let mut best = None;
-        let mut passed = Vec::new();
-        while let Some(host) = self.queue.pop_front() {
-            let drawbacks = (
-                inventories.seems_hung(now, host),
-                cluster.is_leaving(host),
-                inventories.is_quarantined(now, host),
-                !is_assigned(host),
-                shares_zone(host),
-            );
-            if fits(host) && best.is_none_or(|(least, _)| drawbacks < least) {
-                best = Some((drawbacks, host));
-            }
-            passed.push(host);
-            if best.is_some_and(|(least, _)| least == (false, false, false, false, false)) {
-                break;
-            }
+        let drawbacks = |host| {
+            fits(host).then(|| {
+                [
+                    inventories.seems_hung(now, host),
+                    cluster.is_leaving(host),
+                    inventories.is_quarantined(now, host),
+                    !is_assigned(host),
+                    shares_zone(host),
+                ]
+            })
+        };
+        // Live, assigned hosts that were skipped for their rank or domain keep their turn. The others go to the back, or
+        // every call would have to skip them again.
+        let keeps_turn = |host| cluster.is_alive(host) && is_assigned(host) && !shares_zone(host);
+        let pod = holders.first().and_then(|&it| self.pods.get_mut(cluster.hosts.zone(it)));
+        let flawless = |host| drawbacks(host).filter(|it| !it.contains(&true));
+        if let Some(near) = pod.and_then(|it| take_turn(it, flawless, keeps_turn)) {
+            return Some(near);
         }
-        let chosen = best.map(|(_, host)| host);
+        let chosen = take_turn(&mut self.queue, drawbacks, keeps_turn);
         if chosen.is_some_and(shares_zone) {
             self.lacked_site_at = Some(now);
         }
-        // Live, assigned hosts that were skipped for their rank or domain keep their turn. The others go to the back, or
-        // every call would have to skip them again.
-        for host in passed.into_iter().rev() {
-            let keeps_turn = cluster.is_alive(host) && is_assigned(host) && !shares_zone(host);
-            if Some(host) != chosen && keeps_turn {
-                self.queue.push_front(host);
-            } else {
-                self.queue.push_back(host);
-            }
-        }
         chosen
     }
+}
+
+/// What speaks against a host, from the gravest down.
+type Drawbacks = [bool; 5];
+
+/// Sends the first host with the least drawbacks to the back of the queue, and returns it.
+fn take_turn(
+    queue: &mut VecDeque<HostId>,
+    drawbacks: impl Fn(HostId) -> Option<Drawbacks>,
+    keeps_turn: impl Fn(HostId) -> bool,
+) -> Option<HostId> {
+    let (mut best, mut passed) = (None, Vec::new());
+    while best.is_none_or(|(least, _)| least != Drawbacks::default())
+        && let Some(host) = queue.pop_front()
+    {
+        let found = drawbacks(host).filter(|&it| best.is_none_or(|(least, _)| it < least));
+        best = found.map(|it| (it, host)).or(best);
+        passed.push(host);
+    }
+    let chosen = best.map(|(_, host)| host);
+    for host in passed.into_iter().rev() {
+        if Some(host) != chosen && keeps_turn(host) {
+            queue.push_front(host);
+        } else {
+            queue.push_back(host);
+        }
+    }
+    chosen
 }

@@ -169,7 +169,7 @@ impl Sums {
         let (generation, at) = (view.round.generation, view.state_id(slot.rank, view.round.step));
         let mut download = self.new_download(layout);
         let message = |blocks| PeerMessage::WantNextSum { generation, at, blocks };
-        download.request(now, message, &view.recovery_sources()[..1], out);
+        download.request(now, message, &view.recovery_sources()[..2], out);
         self.next = Some((generation, at, download));
     }
 

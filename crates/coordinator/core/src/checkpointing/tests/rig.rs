@@ -502,7 +502,7 @@ impl Hosts for ListedHosts<'_> {
         self.views[host.index()]
     }
 
-    fn outermost_zone(&self, host: HostId) -> &str {
+    fn zone(&self, host: HostId) -> &str {
         self.zones.get(host.index()).copied().unwrap_or_default()
     }
 

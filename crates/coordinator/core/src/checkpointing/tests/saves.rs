@@ -492,6 +492,17 @@ fn the_two_copies_are_in_different_sites_while_there_are_two() {
 }
 
 #[test]
+fn in_a_single_site_the_second_copy_stays_in_its_pod() {
+    let mut rig = Rig::new(100, 2);
+    rig.zones = (0..200).map(|host| ["west/a", "west/b", "west/c"][host / 70]).collect();
+    rig.run_to(15);
+    let shards = &rig.catalog.get(Step(10)).unwrap().shards;
+    let pods = |holders: &[HostId]| [0, 1].map(|it| rig.zones[holders[it].index()]);
+    assert!(shards.len() > 100 && shards.iter().map(|it| pods(&it.holders)).all(|[a, b]| a == b));
+    shards.iter().for_each(|it| rig.check_copies(it));
+}
+
+#[test]
 fn checkpoints_wait_for_the_other_machine_only_until_it_is_gone() {
     for mut rig in [Rig::new(2, 2), on_machines(2, 2, &[0, 0, 1, 1])] {
         rig.run_to(15);

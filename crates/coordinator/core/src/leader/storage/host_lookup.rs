@@ -59,8 +59,8 @@ impl Hosts for HostLookup<'_> {
         self.view.is_alive(host) && !self.view.is_dismissed(host) && !self.going.contains(&host)
     }
 
-    fn outermost_zone(&self, host: HostId) -> &str {
-        spareline_protocol::outermost_zone(&self.view.run_state.assignments().host(host).zone)
+    fn zone(&self, host: HostId) -> &str {
+        &self.view.run_state.assignments().host(host).zone
     }
 
     fn holder(&self, slot: Slot) -> Option<HostId> {
