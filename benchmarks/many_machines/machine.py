@@ -17,7 +17,7 @@ from pathlib import Path
 from threading import Event, Thread
 
 import hub
-from spec import Record, Spec, read
+from spec import LOST, Record, Spec, read
 
 WORKER = Path(__file__).resolve().with_name("worker.py")
 SPARELINE = Path(sys.executable).with_name("spareline")
@@ -115,6 +115,10 @@ class Run:
                     hub.wait(self.hub, first_step, self.machine, 1, self.deadline)
                     break
                 time.sleep(0.5)
+            while spec.lose_at and launcher.poll() is None and time.monotonic() < self.deadline:
+                if (self.out / LOST).exists():
+                    return launcher.send_signal(signal.SIGSTOP)
+                time.sleep(0.05)
             self._finish([launcher])
         elif self.group < spec.groups:
             master = self.addresses[0] if spec.system == "torchft" else self.options.workers[0]

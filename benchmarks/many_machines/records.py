@@ -61,10 +61,11 @@ class Records:
     def all(self, kind: str) -> list[dict]:
         return self._events[kind]
 
-    def full_batch_s(self) -> float:
+    def full_batch_s(self, steps: range | None = None) -> float:
         """The time for one batch of every group, with all stalls and absent groups."""
-        batches = sum(len(self.groups[step]) for step in self.steps_s)
-        return sum(self.steps_s.values()) / batches * self.spec.groups
+        timed = [step for step in self.steps_s if steps is None or step in steps]
+        batches = sum(len(self.groups[step]) for step in timed)
+        return sum(self.steps_s[step] for step in timed) / batches * self.spec.groups
 
     def used(self, start: float, stop: float) -> dict[str, dict[str, float]]:
         """By counter, what each machine that has trained used between the two times."""

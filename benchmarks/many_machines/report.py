@@ -218,6 +218,14 @@ def print_slow_worker(run: Records) -> None:
             f"\nOf the {left} remaining steps, the slow worker took part in {len(slow)}."
             f" Their median was {median(times) * 1e3:.0f} ms."
         )
+        at, last = run.spec.slow_at, run.spec.steps + 1
+        spans = (range(at), range(at, last), range((at + last) // 2, last))
+        if all(run.steps_s.keys() & it for it in spans):
+            before, since, late = (1e3 * run.full_batch_s(it) for it in spans)
+            print(
+                f"A full batch took {before:.0f} ms before, {since:.0f} ms in all of those steps,"
+                f" and {late:.0f} ms in their second half."
+            )
 
 
 def print_changes(run: Records) -> None:

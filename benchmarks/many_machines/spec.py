@@ -12,6 +12,8 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "capped_links"))
 
 SYSTEMS = ("hardware", "direct", "stock", "torchft", "spareline")
+#: A worker that freezes leaves this file, so that its machine freezes the launcher too.
+LOST = "lost"
 
 
 @dataclass(frozen=True)
@@ -40,6 +42,10 @@ class Spec:
     #: as long.
     slow_at: int = 0
     slowdown: float = 1.3
+    #: In the middle of this step's pass, the machines of every `lose_every`th group freeze for
+    #: good. As in a power cut, they close no connection.
+    lose_at: int = 0
+    lose_every: int = 4
 
     @classmethod
     def parse(cls, words: list[str]) -> "Spec":
@@ -54,8 +60,10 @@ class Spec:
             raise ValueError("sites must divide groups")
         if system in ("hardware", "torchft") and spec.ranks > 1:
             raise ValueError(f"{system} is run only with ranks=1")
-        if system != "spareline" and (spec.kill_at or spec.slow_at):
-            raise ValueError("only Spareline is run with faults")
+        if system != "spareline" and (spec.kill_at or spec.lose_at):
+            raise ValueError("only Spareline outlasts a kill or a loss")
+        if spec.lose_at and not 2 <= spec.lose_every <= spec.groups:
+            raise ValueError("lose_every must be from 2 to groups")
         if spec.native and (system != "spareline" or spec.ranks == 1):
             raise ValueError("native is for Spareline with several ranks")
         return spec

@@ -20,7 +20,7 @@ from torch.nn.parallel import DistributedDataParallel
 import hardware
 import probes
 from model import sample_of, shape_of
-from spec import Record, Spec
+from spec import LOST, Record, Spec
 
 # isort: split
 from plain import by_all_to_all, by_site, during_backward, local
@@ -92,15 +92,25 @@ def plain(model: Model) -> None:
         record.write("exchanged")
         update(model, optimizer)
         end_step(model, step, group, rank)
+        strike(step + 1, group, rank)
     finish(model, rank)
     dist.barrier()
 
 
-def strike(next_step: int, group: int) -> None:
-    if (next_step, group) == (SPEC.slow_at, 0):
+def strike(next_step: int, group: int, rank: int) -> None:
+    if next_step == SPEC.lose_at and (group + 1) % SPEC.lose_every == 0:
+
+        def freeze() -> None:
+            if (group + 1, rank) == (SPEC.lose_every, 0):
+                record.write("fault", kind="loss of machines")
+            (FOLDER / LOST).touch()
+            os.kill(os.getpid(), signal.SIGSTOP)
+
+        Timer(SPEC.compute_s / 2, freeze).start()
+    if (next_step, group, rank) == (SPEC.slow_at, 0, 0):
         record.write("fault", kind="slow worker")
         SLOW.touch()
-    if (next_step, group) == (SPEC.kill_at, 1):
+    if (next_step, group, rank) == (SPEC.kill_at, 1, 0):
 
         def die() -> None:
             record.write("fault", kind="kill")
@@ -126,8 +136,7 @@ def under_spareline(model: Model) -> None:
         compute(model, run.current_step, group, rank)
         if commit := run.step():
             end_step(model, commit.step, group, rank)
-            if rank == 0:
-                strike(commit.step + 1, group)
+            strike(commit.step + 1, group, rank)
 
     run.train(train_step, lambda batch_id: batch_id.group, steps=SPEC.steps)
     finish(model, rank)
@@ -165,6 +174,7 @@ def under_torchft(model: Model) -> None:
         if manager.should_commit():
             update(model, optimizer)
             end_step(model, step, group, 0)
+            strike(step + 1, group, 0)
     finish(model, 0)
     time.sleep(3)  # An exit could break the last all-reduce of a slower peer.
     os._exit(0)
