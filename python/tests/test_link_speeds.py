@@ -11,16 +11,18 @@ import torch
 from spareline._native import Allotment
 from spareline.gradients.link_speeds import LinkSpeeds
 
-GRADIENT_FLOATS, EXCHANGE_S = 1 << 22, 0.4
+EXCHANGE_S = 0.4
 
 
 class ModelledLane:
     """`slowness` gets a rank and a step, and says how many times as long that link takes."""
 
-    def __init__(self, size: int, slowness: Callable[[int, int], float], zones=None) -> None:
+    def __init__(
+        self, size: int, slowness: Callable[[int, int], float], zones=None, floats=1 << 22
+    ) -> None:
         settings = SimpleNamespace(
-            buffer=SimpleNamespace(scratch_floats=GRADIENT_FLOATS),
-            bucketing=SimpleNamespace(gradient_floats=GRADIENT_FLOATS),
+            buffer=SimpleNamespace(scratch_floats=floats),
+            bucketing=SimpleNamespace(gradient_floats=floats),
             wire_dtype=torch.float32,
         )
         peers = [SimpleNamespace(ip=f"10.0.0.{rank}") for rank in range(size)]
@@ -33,11 +35,14 @@ class ModelledLane:
             host._time_path = self._time_path
         self.slowness, self.step, self.rounds_timed = slowness, 0, 0
         self._pairs: set[tuple[int, int]] = set()
+        self.distance: Callable[[int, int], float] = lambda *_: 1
         self._dice = random.Random(0)
 
     def _time_path(self, lane, partner: int, _progress) -> float:
+        assert partner in self.allotment.partners(lane.rank), "NCCL would have to connect"
         self._pairs.add((lane.rank, partner))
         slowness = max(self.slowness(end, self.step) for end in (lane.rank, partner))
+        slowness *= self.distance(lane.rank, partner)
         return slowness * EXCHANGE_S / 8 * self._dice.uniform(1, 1.1)
 
     def run(self, steps: int) -> dict[int, float]:
@@ -79,4 +84,31 @@ def test_a_host_that_is_new_to_the_lane_pairs_off_with_the_others():
     lane = ModelledLane(4, lambda rank, _: 1 + (rank == 1))
     lane.run(3)
     lane.hosts[2]._begin_lane("")
+    assert lane.run(12).keys() == {1}
+
+
+@pytest.mark.parametrize("zones", ["aabb", "aabbcc", "aabbccddeeffgghh", "aaaabbcc"])
+def test_a_slow_link_is_named_in_a_zone_of_two_groups(zones: str):
+    for slow in range(len(zones)):
+        for since in (30, 31, 33):
+            lane = ModelledLane(
+                len(zones),
+                lambda rank, step, it=(slow, since): 1 + (rank == it[0] and step > it[1]),
+                [*zones],
+            )
+            lane.distance = lambda a, b: 1 + (zones[a] != zones[b])
+            assert lane.run(since) == {}
+            assert lane.run(16).keys() == {slow}, (slow, since)
+
+
+def test_a_distant_zone_makes_none_of_its_links_look_slow():
+    zones = "aabbcc"
+    lane = ModelledLane(len(zones), lambda *_: 1, [*zones])
+    lane.distance = lambda a, b: 5 if (zones[a] == "c") != (zones[b] == "c") else 1
+    assert all(lane.run(1) == {} for _ in range(60))
+
+
+def test_a_slow_link_is_named_however_small_the_gradient():
+    lane = ModelledLane(4, lambda rank, step: 2 if rank == 1 and step > 30 else 1, floats=100)
+    assert lane.run(31) == {}
     assert lane.run(12).keys() == {1}

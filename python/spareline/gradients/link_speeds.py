@@ -6,6 +6,9 @@ few rounds, and each pair times one message. A host is slow if all of its paths 
 name it, and the leader weighs its delay like any other. `ports` deals with links that are dead or
 nearly so.
 
+Hosts pair off within their *team*, which adds up first. A team of one or two cannot tell the ends
+of a path apart, so its hosts also ask partners in other teams. Only like paths are compared.
+
 Everything that two hosts must agree on is in the round's report, so no host's memory matters.
 """
 
@@ -24,8 +27,9 @@ from spareline.gradients.stream import Progress, record_event, wait_for_device
 _SLOW_FACTOR = 1.15
 # A series has this many rounds, and twice as many while some host looks slow.
 _ROUNDS = 4
-# The time of a smaller message is mostly latency.
-_FLOATS_MIN = 1 << 16
+# The time of a smaller message is mostly latency and noise, so then only so long a wait is a debt.
+_SMALL_FLOATS, _SMALL_WAIT_S = 1 << 16, 0.1
+_TEAM_MIN = 3
 # The exchange may be this share of a step slower than usual without running up a debt.
 _ALLOWANCE = 0.015
 # A series begins once the debt is this many times its cost. The factor doubles, and fades again.
@@ -44,6 +48,14 @@ class Word(NamedTuple):
     wants_timing: int = 0
     #: The rank with which it would time a message now.
     partner: int = _NOBODY
+    #: Whether that rank is in another team, and so has not chosen this one.
+    asks: int = 0
+
+
+class Path(NamedTuple):
+    ends: frozenset[int]
+    is_between_teams: bool
+    took_s: float
 
 
 class LinkSpeeds:
@@ -52,29 +64,38 @@ class LinkSpeeds:
         self._gradient_floats = settings.bucketing.gradient_floats
         #: The shortest wait for a sum that any host had, in the latest rounds and as it should be.
         self._waits_s, self._usual_s = deque[float](maxlen=_WAITS_KEPT), 0.0
+        self._step = 0
         self._begin_lane("")
 
     def _begin_lane(self, name: str) -> None:
         self._lane, self._team, self._last = name, list[int](), Word()
         self._debt_s, self._patience, self._reported_at = 0.0, _PATIENCE_MIN, time.monotonic()
-        #: How many rounds the series in progress has had, and the seconds of its paths.
+        #: The partners in other teams, if this host's own is too small.
+        self._others: list[int] = []
+        #: The ranks that the latest round has paired with one of another team.
+        self._asked: set[int] = set()
+        #: How many rounds the series in progress has had, and the paths that it has timed.
         self._rounds: int | None = None
-        self._paths: list[tuple[set[int], float]] = []
+        self._paths: list[Path] = []
         #: The slow host's rank, and by how much it lengthens an exchange.
         self._finding: tuple[int, float] | None = None
 
     def word(self, lane: Lane, allotment: Allotment, step: int) -> Word:
         """What this host puts into the report of a round in which every host has its own batch."""
-        if self._floats < _FLOATS_MIN or lane.size < 3:
+        if not self._floats or lane.size < _TEAM_MIN:
             return Word()
         if lane.name != self._lane:
             self._begin_lane(lane.name)
             # These are connected already, and their paths are alike.
-            sent, _ = allotment.stages(lane.rank, self._floats)[0].turns[0]
+            sent, _ = allotment.stages(lane.rank, _SMALL_FLOATS)[0].turns[0]
             self._team = [rank for rank, size in enumerate(sent) if size or rank == lane.rank]
+            if len(self._team) < _TEAM_MIN:
+                self._others = [it for it in allotment.partners(lane.rank) if it not in self._team]
         partner = self._team[(step - self._team.index(lane.rank)) % len(self._team)]
-        last, self._last = self._last, Word()
-        return last._replace(wants_timing=self._rounds is not None, partner=partner)
+        if asks := partner == lane.rank and bool(self._others):
+            partner = self._others[(step // 2 + lane.rank) % len(self._others)]
+        last, self._last, self._step = self._last, Word(), step
+        return last._replace(wants_timing=self._rounds is not None, partner=partner, asks=asks)
 
     def follow(
         self, lane: Lane, words: Sequence[Word], waited_s: float | None, progress: Progress
@@ -83,14 +104,16 @@ class LinkSpeeds:
 
         Returns the rank whose link has delayed the round, and the seconds of that delay.
         """
-        if (partner := words[lane.rank].partner) == _NOBODY:
+        if words[lane.rank].partner == _NOBODY:
             return None
         self._note_paths(lane, words)
         if (wait_us := min(each.waited_us for each in words)) != _UNKNOWN:
             self._note_wait(wait_us * 1e-6)
         self._last = Word(_UNKNOWN if waited_s is None else _microseconds(waited_s))
         is_wanted = 2 * sum(each.wants_timing for each in words) > lane.size
-        if is_wanted and partner != lane.rank and words[partner].partner == lane.rank:
+        pairs = pair_off(words, self._step // 2) if is_wanted else {}
+        self._asked = {a for a, b in pairs.items() if words[a].asks or words[b].asks}
+        if (partner := pairs.get(lane.rank)) is not None:
             took_us = _microseconds(self._time_path(lane, partner, progress))
             self._last = self._last._replace(timed_peer=partner, timed_us=took_us)
         if self._finding is None or not self._waits_s:
@@ -103,7 +126,8 @@ class LinkSpeeds:
         self._waits_s.append(wait_s)
         if len(self._waits_s) == _WAITS_KEPT:
             self._usual_s = min(self._usual_s, median(self._waits_s))
-        excess_s = wait_s - self._usual_s - _ALLOWANCE * (self._reported_at - earlier)
+        free_s = max(self._usual_s, _SMALL_WAIT_S * (self._floats < _SMALL_FLOATS))
+        excess_s = wait_s - free_s - _ALLOWANCE * (self._reported_at - earlier)
         self._debt_s = max(0.0, self._debt_s + excess_s)
         self._patience = max(_PATIENCE_MIN, self._patience * _PATIENCE_KEPT)
         series_s = _ROUNDS * wait_s / self._messages_per_exchange
@@ -114,19 +138,22 @@ class LinkSpeeds:
         if self._rounds is None:
             return
         # A path inside a machine says nothing about the network, unless all are inside one.
-        ips = {rank: lane.peers[rank].ip for rank in self._team}
+        ranks = range(lane.size) if self._others else self._team
+        ips = {rank: lane.peers[rank].ip for rank in ranks}
         is_local = len(set(ips.values())) == 1
-        for rank in self._team:
+        for rank in ranks:
             _, peer, took_us, *_ = words[rank]
             if rank < peer and peer in ips and (is_local or ips[rank] != ips[peer]):
                 # A sender is done once the bytes are in its buffers.
-                self._paths.append(({rank, peer}, 1e-6 * max(took_us, words[peer].timed_us)))
+                took_s = 1e-6 * max(took_us, words[peer].timed_us)
+                self._paths.append(Path(frozenset({rank, peer}), rank in self._asked, took_s))
         self._rounds += 1
-        if self._rounds < _ROUNDS:
+        least = _ROUNDS * (2 if self._others else 1)
+        if self._rounds < least:
             return
         slow = slowest_link(self._paths)
         self._finding = slow and (slow[0], slow[1] * self._messages_per_exchange)
-        if self._rounds > _ROUNDS and (slow is None or self._rounds > 2 * _ROUNDS):
+        if self._rounds > least and (slow is None or self._rounds > least + _ROUNDS):
             self._rounds, self._debt_s = None, 0.0
             self._patience = min(2 * self._patience, _PATIENCE_MAX)
             if slow is None and self._waits_s:
@@ -163,15 +190,35 @@ class LinkSpeeds:
         return time.monotonic() - began_at
 
 
-def slowest_link(paths: Sequence[tuple[set[int], float]]) -> tuple[int, float] | None:
+def pair_off(words: Sequence[Word], first: int) -> dict[int, int]:
+    """Each rank's partner in this round. Those that ask take what is left, from `first` on."""
+    pairs: dict[int, int] = {}
+    in_turn = [(first + nth) % len(words) for nth in range(len(words))]
+    for rank in sorted(in_turn, key=lambda it: words[it].asks):
+        partner, asks = words[rank].partner, words[rank].asks
+        is_free = partner not in (rank, _NOBODY) and rank not in pairs and partner not in pairs
+        # A host that names nobody takes no part.
+        if (
+            is_free
+            and words[partner].partner != _NOBODY
+            and (asks or words[partner].partner == rank)
+        ):
+            pairs |= {rank: partner, partner: rank}
+    return pairs
+
+
+def slowest_link(paths: Sequence[Path]) -> tuple[int, float] | None:
     """The rank whose paths to several peers were all slow, and what even its best has lost."""
     found = []
-    for rank in set().union(*(ends for ends, _ in paths)):
-        own = [(ends, took_s) for ends, took_s in paths if rank in ends]
-        others = [took_s for ends, took_s in paths if rank not in ends]
-        if others and any(ends != own[0][0] for ends, _ in own):
-            best_s, usual_s = min(took_s for _, took_s in own), median(others)
-            found += [(rank, best_s - usual_s)] * (best_s > _SLOW_FACTOR * usual_s)
+    for rank in {end for it in paths for end in it.ends}:
+        own, losses = [it for it in paths if rank in it.ends], []
+        for kind in {it.is_between_teams for it in own}:
+            best_s = min(it.took_s for it in own if it.is_between_teams == kind)
+            alike = [it for it in paths if it.is_between_teams == kind and rank not in it.ends]
+            usual_s = median(it.took_s for it in alike) if alike else best_s
+            losses.append((best_s - usual_s) * (best_s > _SLOW_FACTOR * usual_s))
+        if min(losses) > 0 and len({it.ends for it in own}) > 1:
+            found.append((rank, min(losses)))
     return max(found, key=lambda each: each[1], default=None)
 
 
