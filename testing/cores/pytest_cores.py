@@ -48,7 +48,7 @@ def pytest_runtest_protocol(item: pytest.Item) -> Generator[None, object, object
     mark = item.get_closest_marker("cores")
     # A long test queues behind the other suites. A quick one keeps the cores of the test before
     # it, since it would wait far longer than it runs.
-    if mark:
+    if mark and mark.args[0] > 1:
         lease.release()
     lease.hold(mark.args[0] if mark else DEFAULT_CORES)
     result = yield
