@@ -67,7 +67,11 @@ class Scope:
     left_out: set[ast.AST] = field(default_factory=set)
 
     def nodes(self) -> Iterator[ast.AST]:
-        return (it for each in self.body for it in ast.walk(each))
+        return iter(self._nodes)
+
+    @cached_property
+    def _nodes(self) -> list[ast.AST]:
+        return [it for each in self.body for it in ast.walk(each)]
 
     def is_in_pass(self, node: ast.AST) -> bool:
         return is_before(node, self.end) and node not in self.left_out
