@@ -226,7 +226,7 @@ extension: $(VENV)/.ready
 	$(PYO3) cargo build $(WORKSPACE) --lib --bins --examples
 	install --compare $(TARGET)/debug/libspareline_python.so python/spareline/_native.abi3.so
 # Each of the tests' interpreters would compile the package anew if it may not write bytecode.
-	python -m compileall -q python/spareline
+	python -m compileall -q python/spareline python/_spareline_command
 
 # The command, with the features that the wheel has, so that the two share a build.
 release:
@@ -301,7 +301,7 @@ $(VENV)/.ready: pyproject.toml
 	$(VENV)/bin/uv pip install --quiet --compile-bytecode $(PINS) \
 		--requirements pyproject.toml --extra huggingface --extra lightning --group dev --group deploy
 	echo $(CURDIR)/python > $$(echo $(VENV)/lib/python*/site-packages)/spareline.pth
-	printf '#!%s\nfrom spareline.cli import main\nmain()\n' $(abspath $(VENV))/bin/python \
+	printf '#!%s\nfrom _spareline_command import main\nmain()\n' $(abspath $(VENV))/bin/python \
 		> $(VENV)/bin/spareline
 	chmod +x $(VENV)/bin/spareline
 	touch $@

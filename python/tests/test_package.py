@@ -84,6 +84,15 @@ def test_every_public_member_is_documented(kind: type):
     assert [k for k, it in vars(kind).items() if not k.startswith("_") and not it.__doc__] == []
 
 
+def test_the_command_starts_without_importing_the_package():
+    script = "from _spareline_command import main; main()"
+    command = [sys.executable, "-X", "importtime", "-c", script, "--version"]
+    done = subprocess.run(command, check=True, capture_output=True, text=True)
+    imported = {line.split()[-1] for line in done.stderr.splitlines()}
+    assert done.stdout.startswith("spareline ") and "signal" in imported
+    assert "spareline" not in imported
+
+
 def test_the_command_starts_without_importing_torch():
     check = "import sys, spareline.cli; assert 'torch' not in sys.modules"
     subprocess.run([sys.executable, "-c", check], check=True)
