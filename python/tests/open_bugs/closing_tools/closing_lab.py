@@ -1,4 +1,4 @@
-"""Real processes in a temporary folder, for the closing_t*.py scripts."""
+"""Real processes in a temporary folder, for the scripts beside this file."""
 
 import json
 import os
@@ -129,15 +129,18 @@ class Lab:
                 pass
         process.wait()
 
-    def status(self, config):
-        status, text = self.cli("status", "--json", "--config", config, seconds=20)
+    def status(self, config, *flags):
+        status, text = self.cli("status", "--json", "--config", config, *flags, seconds=20)
         lines = [it for it in text.splitlines() if it.startswith("{")]
         return json.loads(lines[0]) if lines else {}
 
-    def until_step(self, config, step, seconds=120):
+    def until_step(self, config, step, *flags, seconds=120):
         need(
             wait(
-                lambda: (self.dir / config).exists() and self.status(config).get("step", 0) >= step,
+                lambda: (
+                    (self.dir / config).exists()
+                    and self.status(config, *flags).get("step", 0) >= step
+                ),
                 seconds,
             ),
             f"step {step} did not commit",

@@ -6,7 +6,9 @@ Expected: it cannot speak for that machine. Got: that machine is cordoned, and i
 Control: it passes a name of its own.
 """
 
-from guard_lab import *
+import shutil
+
+from closing_lab import CONTROL, Cluster, main, need, wait
 
 
 def case(lab):
