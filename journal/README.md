@@ -204,6 +204,7 @@ To see where a step's time goes, read [the fourth table](the-fourth-table.md). T
 | **Proof** | |
 | [Cores for each test](cores-for-each-test.md) | One queue for all suites, in place of stages. |
 | [A shorter CI](a-shorter-ci.md) | Fewer garbage collections at a start, and two cores for two workers. |
+| [The count of CI](the-count-of-ci.md) | Where its core-seconds go, and why 20 minutes would need 75 cores. |
 | [The simulator, and what it found](simulation.md) | Some fifty bugs, each with its seed. |
 | [Random faults that reach the lost commits](random-faults.md) | A judge without excuses, shown on the old rule. |
 | [A million seeds](a-million-seeds.md) | What the rarest failures were, and which of them were the checker's. |
