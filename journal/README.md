@@ -66,6 +66,7 @@ To see where a step's time goes, read [the fourth table](the-fourth-table.md). T
 | [A worker talks only with its partners](only-partners.md) | A large run adds up in teams, so a worker connects to a few dozen others at most. |
 | [A constant batch in zones](a-constant-batch-in-zones.md) | Blocks of consecutive batches are added first, and start in one zone. |
 | [Stages side by side](stages-side-by-side.md) | One launch on NCCL carries a stage of each of several slices, so all links work at once. |
+| [Hops after the last pass](hops-after-the-last-pass.md) | Over Gloo the exchange's tail crosses the network five times, and not twelve. |
 | [A group in one zone](a-group-in-one-zone.md) | Each group is formed inside one pod, and borrowed ranks go back. |
 | [Survivors keep their connections](survivors-keep-their-connections.md) | A fault needs no new communicator if no gradient was on its way. |
 | [Connecting beside the pass](connecting-beside-the-pass.md) | NCCL connects a returning group one way in each of two rounds, while the others train. |

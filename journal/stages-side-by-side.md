@@ -39,4 +39,4 @@ So the time on the links fell by a third, where the count says 39%. It is still 
 Gloo already overlapped its stages, so this does not change [those tails](the-third-table.md). A count of the hops after the last pass fits them, and no run has tested that.
 The plain loop has two hops on one site, and three on two sites, of which one crosses. Spareline has four for the last slice and two for the report, of which three cross.
 That makes ratios of 3 and 2. The measured ones were 1.3 to 2.9, and 2.0. Each hop waits for the slowest of 48 shared machines, which takes milliseconds there, and should take microseconds over RDMA.
-The report cannot travel with the last slice, because it carries the checksums of what has arrived.
+The report cannot travel with the last slice, because it carries the checksums of what has arrived. [A later entry](hops-after-the-last-pass.md) tests the count, and does without those checksums.

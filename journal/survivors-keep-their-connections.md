@@ -40,3 +40,11 @@ After the kill in the middle, the returning group missed four steps where it had
   An earlier message would be a kernel outside the agreed order of launches, and could deadlock with a group's own collectives.
 - In a lane with stages, the ranges move when a host leaves, so a few workers get new partners. NCCL connects those at their first message.
 - `reduction = "backend"` needs all ranks of a communicator, and always starts a new one.
+
+## Why a kill during an exchange still reconnects
+
+On NCCL only a revoke ends a kernel that waits for the lost rank, and that ends the communicator. A new one cost 3.6 s more on the fake GPU, by the table above.
+If all 40 faults of a day paid that, the run would lose 0.17%. But the reference cluster has buckets on their way for about 0.3 s of each 5 s. With a second to notice a silent machine, a quarter of the faults pay, which makes **0.04%**. That is a projection.
+
+Gloo could tag each generation's messages. But a survivor's unmatched receives would have to keep their memory and their waiting thread for good, since the timeout that ends one closes all connections.
+On separate machines all of a kill's connects had ended after 1.2 s at 48 groups and 1.8 s at 480 ([the fourth table](the-fourth-table.md#faults)). We did not build it.
