@@ -71,3 +71,30 @@ The last step keeps its main group, since the log has nothing to compare its res
 ## What was left
 
 Each group still fetches a checkpoint's shards from their two holders. The runs at 480 restored step 0, so they did not show that.
+
+## Why a restore and a resync miss 80% of a plain copy
+
+We changed neither. These are release builds on five cores of a busy machine, with states of 2 GB and files in memory.
+
+| | Rate | Plain copy | Share |
+|---|--:|--:|--:|
+| A restore of two hosts, three runs | 1.3, 2.5 and 1.9 GB/s | 4.5, 7.5 and 6.6 GB/s | 30, 33 and 30% |
+| A resync, for joins at 0, 33 and 67% of a step | 1.7, 0.7 and 1.3 GB/s | 1.5 GB/s | 69% |
+
+A resync is as fast as the copy if it begins with a step. Otherwise it waits out an exchange, during which its sources give nothing, [as before](page-faults.md).
+
+`perf` gave the first restore 10.6 core-seconds. The plain read does only the work of the third row.
+
+| Work | Core-seconds |
+|---|--:|
+| Fresh pages for the trainer's own state | 3.0 |
+| Fresh pages for the shards' buffers, and the rest of that thread's time in the kernel | 2.7 |
+| Copying the files | 1.0 |
+| The shards' checksums | 1.5 |
+| Installing them | 0.8 |
+| The state's digest | 0.8 |
+| The rest | 0.8 |
+
+The buffers are the largest part that a design could remove. Without them five cores would still need 1.6 s, which is 55% of that run's plain read.
+A loop that reads 1 GiB took 0.40 s into fresh pages (once 1.4), 0.28 s into used ones, 0.5 s with `MADV_POPULATE_WRITE`, and 0.7 to 1.2 s with huge pages. So only reuse gains, and two shards that are both in flight leave no buffer to reuse.
+We did not measure the restore from a store again.
