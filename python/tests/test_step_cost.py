@@ -1,5 +1,6 @@
 """What an ordinary step asks of Python and of a GPU. These are counts, and no times."""
 
+from collections import UserDict
 from collections.abc import Callable
 from importlib.util import find_spec
 from statistics import median
@@ -16,6 +17,8 @@ from spareline.gradients.bucketing import Bucketing
 from spareline.gradients.fingerprint import fingerprint
 from spareline.gradients.gradient import Offer
 from spareline.gradients.inspection import Inspection
+from spareline.state.state import State
+from spareline.state.tables import Tables
 from stub_host import StubRun
 
 
@@ -61,6 +64,30 @@ def test_a_moment_that_on_step_replaces_unseen_is_part_of_the_state():
         model(batch).backward()
         run.step()
     assert not run._trainer.state.tensors["optimizer.bias.exp_avg"].any()
+
+
+@pytest.mark.parametrize("kind", [dict, UserDict])
+def test_each_replacement_in_an_optimizers_entry_is_seen(kind):
+    model = nn.Linear(2, 1)
+    optimizer = torch.optim.SGD(model.parameters())
+    state = State(model, [optimizer], {})
+    for _ in range(3):
+        optimizer.state[model.bias] = entry = kind(mean=torch.zeros(1))
+        for value in (1.0, 2.0):
+            state.refresh()
+            entry["mean"] = torch.full((1,), value)
+            assert state.changed_extras() == ["optimizer.bias"]
+            state.refresh()
+            assert any(each is entry["mean"] for each in state.tensors.values())
+
+
+@pytest.mark.parametrize("is_deep", [False, True])
+def test_tables_name_each_dict_that_has_changed(is_deep):
+    dicts = [{"dict": {}, "list": [0], "last": 0} for _ in range(40)]
+    tables = Tables([*dicts, empty := {}], is_deep=is_deep)
+    assert (tables.changed(), tables.changed()) == (list(range(41)), [])
+    dicts[0]["last"] = dicts[7]["dict"]["new"] = dicts[39]["list"][0] = empty["new"] = 1
+    assert tables.changed() == ([0, 7, 39, 40] if is_deep else [0, 40])
 
 
 def per_step(count: Callable[[], int], rows: int, **options) -> float:

@@ -271,7 +271,7 @@ fn after(bytes: &[u8]) -> *const u8 {
 
 /// Asks for these bytes to be brought into the cache. Any address will do.
 #[inline(always)]
-fn fetch(_start: *const u8, _size_bytes: usize) {
+pub(crate) fn fetch(_start: *const u8, _size_bytes: usize) {
     #[cfg(target_arch = "x86_64")]
     for line in (0.._size_bytes).step_by(64) {
         use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};

@@ -13,6 +13,7 @@ from typing import Any
 from torch import Tensor
 from torch.optim import Optimizer
 
+from spareline import _native
 from spareline.pytorch.torch_compat import count_all_writes
 
 # Each gives away an entry or changes one. With `__iter__`, `dict(state)` goes by `__getitem__`.
@@ -89,6 +90,15 @@ class Moments:
         for state in (each.state for each in self._optimizers):
             for parameter in sorted(state, key=lambda it: places.get(id(it), len(places))):
                 state[parameter] = state.pop(parameter)
+
+    def identities(self) -> bytes | None:
+        """A hash of the address of each parameter, its entry, and all keys and values in that.
+
+        It is `None` unless the states are dicts. It misses what an entry of another type holds.
+        """
+        states: list[Any] = [each.state for each in self._optimizers]
+        are_dicts = set(map(type, states)) <= {_Watched, defaultdict, dict}
+        return _native.hash_identities(states, True) if are_dicts else None
 
     def entries(self) -> list[tuple[Tensor, Any]]:
         """Each parameter that has a state, with that state. It makes no Python call for each."""

@@ -3,6 +3,8 @@
 from collections.abc import Iterable
 from typing import Any
 
+import numpy as np
+
 from spareline import _native
 
 
@@ -15,10 +17,13 @@ class Tables:
     def __init__(self, tables: Iterable[dict[Any, Any]], *, is_deep: bool = False) -> None:
         """If `is_deep`, a table also changes with the items of a dict or a list that it holds."""
         self._tables, self._is_deep = list(tables), is_deep
-        self._hashes = [-1] * len(self._tables)
+        self._hashes: bytes | None = None
 
     def changed(self) -> list[int]:
         """Those that hold other objects than at the previous call, by index. At first, all."""
         before, now = self._hashes, _native.hash_identities(self._tables, self._is_deep)
         self._hashes = now
-        return [] if now == before else [i for i, each in enumerate(now) if each != before[i]]
+        if before is None:
+            return list(range(len(self._tables)))
+        differs = np.frombuffer(now, np.uint64) != np.frombuffer(before, np.uint64)
+        return np.flatnonzero(differs).tolist()

@@ -73,7 +73,9 @@ class _Batch:
     """Pieces of one parameter group and one type, which are stepped by one call."""
 
     def __init__(self, pieces: Sequence[_Piece], scratch: Tensor | None) -> None:
-        self._pieces = pieces
+        self._numbers = [each.number for each in pieces]
+        #: The pieces that are not whole parameters, each with its place.
+        self._cuts = [(at, it.elements) for at, it in enumerate(pieces) if it.elements is not None]
         self._weights = [each.weights for each in pieces]
         self._state = {each.weights: each.state for each in pieces}
         keys = "exp_avg", "exp_avg_sq", "max_exp_avg_sq", "step"
@@ -91,10 +93,10 @@ class _Batch:
             ]
 
     def cut(self, gradients: Sequence[Tensor]) -> list[Tensor]:
-        return [
-            gradients[number] if elements is None else gradients[number].view(-1)[elements]
-            for number, elements, _, _, _ in self._pieces
-        ]
+        own = list(map(gradients.__getitem__, self._numbers))
+        for place, elements in self._cuts:
+            own[place] = own[place].view(-1)[elements]
+        return own
 
     def scaled_copies(self, gradients: list[Tensor], factor: Tensor | None) -> list[Tensor]:
         if gradients[0].dtype != self._scratch.dtype:  # Then `typed` has made copies.
@@ -110,7 +112,7 @@ class _Batch:
     def step(
         self, twin: Any, group: dict[str, Any], gradients: list[Tensor], flags: Sequence[float]
     ) -> None:
-        is_reached = [flags[each.number] for each in self._pieces]
+        is_reached = list(map(flags.__getitem__, self._numbers))
         if group.get("fused") and isinstance(twin, optim.Adam) and _has_only_numbers(group):
             # The Python of `step` would take half as long as this kernel does on a CPU.
             lists = [self._weights, gradients, *self._adam]
