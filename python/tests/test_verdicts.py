@@ -99,13 +99,15 @@ def test_noise_is_believed_once_two_processes_have_found_it(lab):
     assert (first > ALL_PASSES, 2 < second <= 5, third) == (True, True, 1)
 
 
-def test_another_check_runs_while_the_first_group_repeats_its_pass(lab):
-    bench = Bench(lab, {"leaves": True})
+@pytest.mark.parametrize("compiles", [False, True])
+def test_another_check_runs_while_the_first_group_repeats_its_pass(lab, compiles: bool):
+    """If the second pass compiles, the follower repeats its first too, but need not start over."""
+    bench = Bench(lab, {"leaves": True, "compiles": compiles})
     lead, follower = bench.begin_second_pass(), bench.begin_second_pass()
     bench.release(follower)
     assert wait(lambda: bench.passes(follower) == 3, 60)
     bench.release(lead)
-    assert bench.outcome(follower) < ALL_PASSES
+    assert bench.outcome(follower) < ALL_PASSES + compiles
     assert bench.passes(follower) + bench.outcome(lead) > ALL_PASSES
 
 
