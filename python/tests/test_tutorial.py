@@ -1,5 +1,6 @@
 """The tutorial's commands work, in its order, as a reader would paste them into two terminals."""
 
+import json
 import os
 import re
 import subprocess
@@ -36,4 +37,4 @@ def test_the_tutorial_works(cluster: Cluster):
                 printed += line
     assert len({event["id"] for event in cluster.events("restore")}) == 1
     assert (cluster.dir / "gpt.safetensors").exists()
-    assert "min_groups = 2" in (cluster.dir / "run.toml").read_text()
+    assert json.loads((cluster.dir / "run.json").read_text())["min_groups"] == 2
