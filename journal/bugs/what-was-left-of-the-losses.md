@@ -50,6 +50,16 @@ The check was wrong. It still demands all of that until a second before half of 
 | A SAS token passed, and a worker without a launcher refused no token. | Launchers and workers share one check. | `test_a_worker_without_a_launcher_refuses_keys_that_will_expire` |
 | A default `min_groups` ignored a resize. | The log knows that it is a default. It falls with the resize, and rises only once enough groups train, since growing from one group would otherwise pause the run. | `only_a_default_min_groups_follows_a_resize` |
 
+## What these fixes cost
+
+These are the best of seven timings on a busy machine, in a build that is not a release's. A whole step was not timed against the old code.
+
+| What | Time |
+|---|--:|
+| The rule for the tensors, once a pass, with 500 modules and 1,000 parameters | 126 µs |
+| The rule for their hooks and submodules, once a step | 316 µs |
+| One flushed `print` to a log file, which took 1 µs before | 57 µs |
+
 ## Tests that had been eased
 
 | Test | Now |
