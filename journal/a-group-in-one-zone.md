@@ -25,7 +25,24 @@ When all eight processes of a domain died and were back three seconds later, the
 
 | Option | Outcome |
 |---|---|
-| Wait for the domain's processes to restart | Not built. The leader cannot tell a restart from a loss, so each lost domain would keep its group out for the whole wait. It also does nothing for a machine that is repaired hours later. |
+| Wait for the domain's processes to restart | Built later, and only beside the next option, since it does nothing for a machine that is repaired hours later. |
 | **Borrow at once, and gather the segment when one domain can hold it** | Chosen. It uses the hand-over of a cordon, so it redoes no step, and a group that builds its model together restarts once. |
 
 A spare that has failed twice lately is not brought home, or a failing machine would come back after each restart. The two searches share their period, which is 3 s at 24,576 workers.
+
+## Waiting for a domain
+
+We had thought that the leader cannot tell a restart from a loss. It mostly can: a process that dies closes its connection, and a machine that loses power does not.
+So if all processes of a segment have closed theirs, and the domain has too few spares, they keep their slots. The wait ends after the time of a restart, or once the group's absence has cost as much as the swap that would bring it home.
+The eight processes that are back after three seconds now keep their slots, and nothing is borrowed. A domain whose launchers die too costs at most one swap more.
+
+Our first version borrowed anyway, since it saw two of four connections closed and acted before the others had. A slot that needs a loan now waits two heartbeats in any case.
+
+## Copies and the uplinks
+
+- In a single site, a checkpoint's second copy went to any pod. It now stays in the pod of the first, in another domain. With several sites it must cross once.
+- A returning host asked all groups in turn for its chunks and sums. It now asks the nearest zone that has a participant.
+- The gradient log sends nothing between groups, since every host has the sum.
+- The quick transfer still takes a part from every group. Nothing here is measured on a real network.
+
+The simulator now has sites. With three, it cuts the power of each in turn, with its coordinator and its disks, at three points of a step. The others go on without a restore.

@@ -62,6 +62,48 @@ Real PyTorch on CPUs, with passes that sleep, in a development build. Each figur
 | A loader hangs | 3 | 68% | 100% |
 | One pass is 1.5 s late, with NCCL's published times on the fake GPU | 4 | All stand for 6.6 s | 1.3 s |
 
+## The price of a first swap
+
+A swap in a sharded group lost 2.2 to 2.4 s where the leader expected 1 s. We had suspected the copy of the state. Samples of the spare's stack showed the group's warm-up pass instead, which runs after the hand-over while all other groups wait.
+That pass is now in the price. With long passes the wait would also cost more than an eviction, and the detector would give the spare up as late. So the group then sits the pass out, at the cost of a second change. That holds for a drain too.
+
+| FSDP2 on CPUs, one run each | Price | Lost |
+|---|--:|--:|
+| 3 × 2 with passes of 1 s, before | 1.0 s | 2.2 s |
+| The same, after | 1.9 s | 1.6 s |
+| 4 × 2 with passes of 2.5 s: the group sits out three steps, and no step stalls | 2.5 s | 2.0 s |
+
+## Behind a lead, and in small zones
+
+A section's vote had the phases of its busiest rank only. Comparing a rank with its own past would miss one that was slow from the start, so the vote now has one number for each rank. The leader reads those for at most 13 groups.
+
+A zone of two groups cannot tell the ends of its one path apart. Its hosts now also time paths to their partners in other zones, in every other round, and paths are compared only with their like. At first those requests went before the pairs of larger zones, which then found their own slow links late.
+Both changes are tested only with modelled times.
+
+## The targets
+
+Real PyTorch on CPUs with passes that sleep, in a development build. Each figure is one run, and up to three runs shared three cores of a very busy machine. So the healthy pace itself moved by 10% or more, which explains shares over 100%.
+
+| Target | Case | Result | What stands in the way |
+|---|---|---|---|
+| Back at 97% within 60 steps | A pass 22% longer, among 8; 20% longer, among 4 | 99%, swapped after 6 slow steps; 99%, after 13 | |
+| | A loader of 3 s; a slow mount; a loader that hangs | 108%; 116%; 98% | |
+| | A link at half speed | 82%, and 111% in a second run. Both swapped it, after 7 and 5 slow steps. | The first run shared its cores with the simulator's tests. We did not show that to be the cause. |
+| | A disk that syncs in 300 ms | **95%** in the second half, and 98% overall, with no swap | The median step was 1% longer, and no machine stood out. |
+| | Bursts; two slow machines; a slower spare | 98%; 99%; 97%, in the last 30 of 90 steps | |
+| | Passes 30 ms longer, in steps of 0.6 s | Swapped after **86 steps** | It is barely over the 3% from which a step counts, and other work made the steps noisy. |
+| For twice the price of a swap, here 1 s | Those passes, bursts and spares | 1.1 to 1.7 s | |
+| | The link | 2.6 s and 1.9 s, as the leader counted them | The timing of paths takes four rounds before that count begins. |
+| | The loader; the mount; a loader that stops for 8 s in every sixth step | **15 s; 12 s; 40 s** | A verdict takes five delayed steps. Four long batches in a row would look the same. |
+| Without a fault, no slower than with evictions off | Pareto noise on all groups; 4% long batches | 77% and 76% of the calm pace, where waiting for all would keep 77% and 68%, by count | They had 8 and 10 evictions, which are cheap among five groups on Gloo. |
+| | A delay that moves from group to group, with connects of 1.5 s | 28.4 against 31.8 batches a second. A second run had 30.0 against 30.8, and no eviction. | The first run did not count its evictions. |
+| | One pass 1.5 s late, on the fake GPU | All stand for 1.6 s | |
+| | Workers that freeze for up to 6 s, simulated | **96.8 to 100%** | [An eviction at the end of a wait has paid twice.](waiting-for-a-silent-worker.md#what-stands-in-the-way) |
+| Eight groups, one 30% slower, beat plain PyTorch | `many_machines` on loopback, over the 39 steps after the slowdown | 1,253 ms for a full batch, against 1,374 | |
+| 48 machines with 0.1 s of compute keep 90% | | Not run on one machine | |
+| 30 s with steps of 20 s | A lost machine; a hang in `on_step` | 0.6 s; 25.7 s | |
+| | The main group hangs after `run.step()` | **40.8 s** | [A repeat takes two passes.](waiting-for-a-silent-worker.md#a-main-group-that-hangs-after-its-step) |
+
 ## What stands in the way
 
 - A verdict takes five steps however long they are, so a very slow loader costs far more than twice the price. Fewer steps would not tell it from a few long batches.

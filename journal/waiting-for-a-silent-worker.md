@@ -77,8 +77,36 @@ The third table's 320 ms are mostly not the commit. The last exchange ended 272 
 Nothing there grows faster than the groups. The real coordinator's profile is flat, and most of it is sockets. So a run of over 256 groups now has four heartbeats a second in place of ten, as a run of over 1,024 workers already had.
 That gain is not measured: 480 simulated workers could not finish a step on the three cores that we had.
 
+## The first lost machine
+
+A leader without a history waited for the price. That was the wrong guess: lost machines are the commonest fault, and the guarantee had to be weakened for it.
+
+| Option | Verdict |
+|---|---|
+| Wait only while the worker's kernel still acknowledges packets | Not built. A stalled virtual machine acknowledges nothing, and a process that is frozen for good does. |
+| Hand the history on to the next leader | Not built. The run's first leader would still have none. |
+| Always count one loss among the silences | Tried. With stalls of 0.2 to 6 s, the simulator's 8 × 4 run kept 91.6%, where it had kept 96.8%. |
+| **Count that loss until four silences have been seen, and never wait beyond `heartbeat_max_s`** | Chosen. The price is no longer a candidate, so only a stall that was seen lengthens the wait. |
+
+With three PyTorch groups and passes of 20 s, the worker that stops for good 2 s before the end of its pass delayed the step by 18.3 s before, and by 0.6 s now. An ordinary step there is 0.3 s over its pass.
+In the simulator, with connects of 1.5 s, stalls of 0.4 to 1.5 s still evict nobody, and those of 0.2 to 6 s keep 98.7% at 24 × 1 and 96.8% at 8 × 4. A loss after those is evicted in 2.1 and 6.0 s. We did not repeat the other rows.
+
+## A main group that hangs after its step
+
+The wait for a late group left the time for a connect and an exchange. But the loss of a main group that has not finished its logging also costs passes: a deputy begins its own only then, and a repeat takes two.
+The leader now evicts such a group in time for those, though never within 12.5 s of its update. Each figure is one run of three PyTorch groups, and says how late the step was.
+
+| The hang follows a read of `run.is_main` | Pass | Before | After |
+|---|--:|--:|--:|
+| In `on_step` | 20 s | 30.8 s | 25.7 s |
+| After `run.step()` | 13 s | 47.1 s | 28.8 s |
+| After `run.step()` | 20 s | 40.6 s, with a repeat that skipped its sleep | 40.8 s, with one that did not |
+
+The last row cannot reach 30 s by any deadline. The group is evicted the moment that the next one has its gradient. That one then needs a pass to get to the work, and another for the gradient that it has dropped.
+Keeping the gradient would take a second gradient's memory. `run.on_takeover` saves the first of the two passes.
+
 ## What stands in the way
 
 - Where stalls last about as long as an eviction, the run is up to 3% slower than with no evictions. An eviction that comes at the end of a wait has paid twice, and only hindsight avoids that.
-- A new leader has no history, and no prices until its first commit.
+- A new leader has no history, so it evicts its first stalled worker, and up to four where stalls are nearly as long as an eviction. It has no prices until its first commit.
 - A stall during the exchange counts against no machine, so one that stalls only there is never swapped.
