@@ -149,7 +149,7 @@ test-torchtitan: extension $(TORCHTITAN)/.ready
 # Every layout, with three groups. It prints how far each is from plain torchtitan.
 test-torchtitan-full: extension $(TORCHTITAN)/.ready
 	PYTHONPATH=$(TORCHTITAN) FULL_FAULTS=1 pytest -rP --show-capture=stdout $(TORCHTITAN_TESTS)
-	PYTHONPATH=$(TORCHTITAN) FULL_FAULTS=1 testing/fakegpu/run pytest $(TORCHTITAN_TESTS) -k cuda_graphs
+	PYTHONPATH=$(TORCHTITAN) FULL_FAULTS=1 testing/fakegpu/run pytest $(TORCHTITAN_TESTS) -k cuda
 
 test-megatron: extension $(MEGATRON)/.ready
 	if $(CAN_FAKE_A_GPU); then \
@@ -188,7 +188,10 @@ test-promises: extension release
 	status=0; for family in '' $(addprefix --family=,machines run launch losses restores rollbacks \
 		constant evaluate backend cordons relays mistakes trainers slurm pods tutorial); do \
 		SPARELINE_PROGRAM=$(TARGET)/release/spareline python testing/promises/check.py $$family \
-			--seeds $(PROMISE_SEEDS) --jobs $$((($$(nproc) + 1) / 2)) || status=1; done; exit $$status
+			--seeds $(PROMISE_SEEDS) --jobs $$((($$(nproc) + 1) / 2)) || status=1; done; \
+	SPARELINE_PROCESS_GROUPS=native SPARELINE_PROGRAM=$(TARGET)/release/spareline \
+		python testing/promises/check.py --family=sharded --seeds $(PROMISE_SEEDS) \
+			--jobs $$((($$(nproc) + 1) / 2)) && exit $$status
 
 # Four seeds with simulated hosts, in which only the bugs that are still open may break a promise.
 test-promises-short: release $(VENV)/.ready

@@ -35,6 +35,7 @@ It goes on from the group that is furthest behind, because a repeat can be count
 Muse Spark's three recipes have a `TorchCheckpointingManager` and ask for a full last checkpoint, and both were refused.
 That manager now loads, but does not save: its barrier needs the default process group's store, which proxies do not share. The last checkpoint is `CheckpointManager`'s.
 It has all but the loaders, since the main group knows only its own place in the data. Plain torchtitan then fails on the missing key, and does not begin the data anew in silence.
+The first run that moved in from it took its first update at the warm-up's first rate, 0.0002 for 0.0008. When that library loads into another layout, it leaves out all that is no tensor, also in plain torchtitan. The rates now come from the loaded schedule.
 
 ## What cannot move out
 

@@ -172,6 +172,8 @@ def test_proxies_are_the_default_where_a_restart_costs_more_or_gains_nothing(mon
     ("layout", "ranks", "optimizer", "device"),
     [
         ("fsdp+tp", 4, "adamw", "cpu"),
+        ("fsdp+ep", 4, "adamw", "cpu"),
+        ("fsdp+cp", 4, "adamw", "cpu"),
         ("fsdp", 2, "muon", "cpu"),
         pytest.param("fsdp+pp", 4, "adamw", "cuda", marks=ON_FAKE_GPU),
     ],

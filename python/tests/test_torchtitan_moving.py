@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import sys
+from importlib.util import find_spec
 from pathlib import Path
 from signal import SIGKILL
 
@@ -24,6 +25,7 @@ from spareline.integrations.torchtitan import (
     write_hugging_face,
 )
 from spareline.layout import local
+from test_gpu_faults import OPTIONS
 from test_torchtitan import GROUPS, LOSS, build, logged, only_in_full, ranks_of, weights  # noqa: F401
 from titan_moving_script import CHANGE
 
@@ -109,10 +111,10 @@ def test_a_run_moves_in_and_out_through_a_kill_and_a_blackout(cluster: Cluster, 
     assert all((final[k] - it).norm() < 1e-4 * it.norm() for k, it in expected.items())
 
 
-@pytest.mark.skipif(not test_torchtitan.IS_FULL, reason="`make test-torchtitan-full` runs this")
-def test_a_recipe_with_torch_checkpointing_moves_in_and_saves_a_last_checkpoint(cluster: Cluster):
+@pytest.mark.skipif(not find_spec("fakegpu"), reason="this needs testing/fakegpu/run")
+def test_a_recipe_with_torch_checkpointing_moves_in_on_cuda_and_saves_at_the_end(cluster: Cluster):
     case, shape = "llama:tcm fsdp", f"--groups {GROUPS} --hosts-per-group 2 --spares 1"
-    launch = f"{shape} --coordinators 1", SCRIPT, cluster.out, "spareline", *case.split()
+    launch = f"{shape} --coordinators 1 {OPTIONS}", SCRIPT, cluster.out, "spareline", *case.split()
     plain(cluster, "before", case, BEFORE)
     cluster.launch(*launch)
     cluster.train(groups=GROUPS, steps=2)

@@ -12,6 +12,7 @@ import json
 import os
 import sys
 from dataclasses import replace
+from functools import partialmethod
 from pathlib import Path
 
 import titan_script
@@ -19,7 +20,7 @@ import titan_script
 # isort: split
 import torch
 from recipes import documents
-from torchtitan.components.checkpointer.torch_checkpointing import TorchCheckpointingManager
+from torchtitan.components.checkpointer import torch_checkpointing
 from torchtitan.components.data import DatasetMixConfig, WeightedDataset
 
 #: The first step of the second phase, and its tokens for each rank.
@@ -70,7 +71,12 @@ if __name__ == "__main__":
     config = titan_script.recipe(out / folder, model, layout, ["long-schedule"])
     config.checkpointer.last_save_model_only = part not in ("before", "mixed")
     if is_tcm and part != "whole":  # As in Muse Spark's recipes.
-        config.checkpointer = TorchCheckpointingManager.Config(last_save_model_only=False)
+        manager = torch_checkpointing.TorchCheckpointingManager
+        config.checkpointer = manager.Config(last_save_model_only=False)
+        # The fake GPU cannot pin shared memory, and not every test's disk takes direct writes.
+        torch_checkpointing._async_save_config = torch_checkpointing._sync_save_config
+        storage = torch_checkpointing.LocalFileSystemStorageConfig(use_direct_io=False)
+        manager.__init__ = partialmethod(manager.__init__, storage_config=storage)
     first, second = mixing(config.dataloader, 0.8), mixing(config.dataloader, 0.3)
     tokens = TOKENS * titan_script.GROUPS
     if part in ("before", "whole"):

@@ -5,7 +5,7 @@ become the start of the run's stream, and only the hosts that build step 0 read 
 """
 
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -55,6 +55,8 @@ def load(engine: TrainingEngine, run_id: str) -> str | None:
             _check_checkpoint(checkpointer, folder, engine.model_config)
         with _naming_the_cause(folder):
             load_states({k: it for k, it in states.items() if k != _LOADER}, folder, **formats)
+        if "lr_scheduler" in states and not isinstance(checkpointer, CheckpointManager):
+            _take_scheduled_rates(engine.optim.lr_schedulers)
 
     with (
         replaced(checkpointer, "_find_load_step", find_step_before_the_run),
@@ -108,6 +110,14 @@ def _check_checkpoint(checkpointer: Any, folder: str, model_config: Any) -> None
         )
 
 
+def _take_scheduled_rates(schedulers: Iterable[Any]) -> None:
+    """Into another layout, such as one group's, `torch_checkpointing` loads only the tensors."""
+    for scheduler in schedulers:
+        rates = scheduler.get_last_host_lrs()
+        for group, rate in zip(scheduler.optimizer.param_groups, rates, strict=True):
+            group["lr"] = group["lr"].fill_(rate) if torch.is_tensor(group["lr"]) else rate
+
+
 def _names_in_dcp(folder: str) -> set[str]:
     planner = dcp.DefaultLoadPlanner()
     with _naming_the_cause(folder):
@@ -119,7 +129,7 @@ def _names_in_dcp(folder: str) -> set[str]:
 
 
 def _names_in_torch_checkpointing(folder: str) -> set[str]:
-    storage = LocalFileSystemStorageConfig().create_storage()
+    storage = LocalFileSystemStorageConfig(use_direct_io=False).create_storage()
     items = TorchDistributedMetadataFormat.maybe_load(Path(folder), storage).metadata
     return {".".join(map(str, path)) for path in items["model"].nested_path_to_metadata}
 
