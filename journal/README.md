@@ -115,6 +115,7 @@ To see where a step's time goes, read [the fourth table](the-fourth-table.md). T
 | [Sums behind the commit](sums-behind-the-commit.md) | A commit waits for the sum of the step before. The three modes side by side. |
 | [One pass for each bucket](one-pass-for-each-bucket.md) | Native passes, a GPU's counts, and why CPUs get no transport of their own. |
 | [Python while the GPU idles](python-while-the-gpu-idles.md) | A step's Python by phase, what was cut, and why a host still pins three gradients. |
+| [What a GPU still waits for](what-a-gpu-still-waits-for.md) | That Python measured again, six options that gain nothing, and the planner's new inputs. |
 | [Fused kernels](fused-kernels.md) | Each pass over a GPU's memory in a step, and the kernels that would halve them. |
 | [What the checks of a script cost](what-the-checks-cost.md) | A gradient is read only once the script holds it. |
 | [An update in the cache](an-update-in-the-cache.md) | The prepared update, and why the digest before it stays. |
