@@ -19,7 +19,7 @@ These are its median CPU times in ms, with two ranks and native groups. bc414c30
 | From there to the next forward pass | No | 11, 13, 21 | 11, 13, 16 |
 | **Idle in all** | | 17, 24, 43 | 15, 24, 31 |
 
-**The machine's speed changed by a factor of three within minutes**, and it had twice as much work as cores. In its slowest spell, two runs with one rank gave 61 and 63 before, and 60 and 57 after. With an `on_step` one gave 80 and 67.
+**The machine's speed changed by a factor of three within minutes**, and it had twice as much work as cores. In its slowest spell, two runs with one rank gave 61 and 63 before, and 60 and 57 after. One with an `on_step` and smaller tensors gave 80 and 67.
 So the totals show little. The next table has timers around each function, from that last run.
 
 | Change | Before | After |

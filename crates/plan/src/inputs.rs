@@ -97,9 +97,9 @@ const ROWS: &[Row] = rows! {
     faults.disk_stall_s: Assumed, None, "a guess";
     overhead.host_s: Measured, Some([0.0, 0.065]), "the worst of three runs on a fake GPU";
     overhead.host_spread_s: Measured, Some([0.0, 0.006]), "the updates of 48 shared VMs";
-    overhead.hooks_s: Measured, Some([0.07, 0.2]), "1,134 tensors in 16 micro-batches, on a CPU";
-    overhead.proxy_collective_s: Measured, Some([130e-6, 320e-6]), "an all-reduce on a fake GPU";
-    overhead.native_collective_s: Measured, Some([15e-6, 40e-6]), "an all-reduce on a fake GPU";
+    overhead.hooks_s: Measured, Some([0.07, 0.4]), "1,134 tensors in 16 micro-batches, on a CPU";
+    overhead.proxy_collective_s: Measured, Some([130e-6, 1.1e-3]), "an all-reduce on a fake GPU";
+    overhead.native_collective_s: Measured, Some([15e-6, 120e-6]), "an all-reduce on a fake GPU";
     overhead.report_s: Assumed, Some([0.0005, 0.01]), "a small all-gather among 48 hosts";
     overhead.slower_exchange_fraction: Measured, Some([0.0, 0.3]), "Gloo, on a full link";
     overhead.device_gradients: Measured, Some([15.4, 19.0]), "counted, for the ordered reduction";

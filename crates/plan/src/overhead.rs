@@ -59,11 +59,11 @@ pub struct Overhead {
 impl Default for Overhead {
     fn default() -> Self {
         Self {
-            host_s: 0.023,
+            host_s: 0.031,
             host_spread_s: 0.003,
-            hooks_s: 0.073,
-            proxy_collective_s: 130e-6,
-            native_collective_s: 16e-6,
+            hooks_s: 0.135,
+            proxy_collective_s: 570e-6,
+            native_collective_s: 48e-6,
             commit_s: 0.012,
             sync_s: 0.002,
             bucket_gb: 0.067,

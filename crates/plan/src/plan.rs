@@ -221,7 +221,7 @@ impl Default for Plan {
 impl Default for Cluster {
     fn default() -> Self {
         Self {
-            coordinators: 3,
+            coordinators: 5,
             groups: 48,
             hosts_per_group: 512,
             hosts_per_domain: 64,
@@ -238,7 +238,7 @@ impl Default for Cluster {
             collectives_per_step: 1300.0,
             host_bound_fraction: 0.1,
             fast_kernels_fraction: 0.0,
-            process_groups: ProcessGroups::Proxy,
+            process_groups: ProcessGroups::Native,
             stored_sums: StoredSumsMode::Auto,
             global_batch: GlobalBatch::Elastic,
             checkpoint_every_steps: 100,

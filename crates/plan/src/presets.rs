@@ -2,7 +2,7 @@
 
 use crate::Source::{Assumed, Measured};
 use crate::inputs::Figure;
-use crate::{Cluster, Plan, Preset, ProcessGroups};
+use crate::{Cluster, Plan, Preset};
 
 const IN_PROPORTION: &str = "the reference cluster's rate for each accelerator";
 const ONE_VM: &str = "real leads and scripted hosts of this shape, on one VM";
@@ -69,7 +69,6 @@ impl Preset {
                     hosts_per_machine: 4,
                     hosts_per_block: 4,
                     borrow_spares: false,
-                    process_groups: ProcessGroups::Native,
                     ..base
                 };
                 ("Experts", 4, cluster)

@@ -1,7 +1,9 @@
 //! Converts a scenario to a plan, so that the planner's projection can be compared with the drill.
 
 use spareline_node::Moment;
-use spareline_plan::{Cluster, Costs, Fault, Kind, Network, Overhead, Plan, Rates, Target as Aim};
+use spareline_plan::{
+    Cluster, Costs, Fault, Kind, Network, Overhead, Plan, ProcessGroups, Rates, Target as Aim,
+};
 use spareline_protocol::DomainId;
 
 use crate::scenario::{Action, Disk, Scenario, Target};
@@ -41,6 +43,7 @@ impl Scenario {
             state_gb: self.model.parameters as f64 * 12e-9,
             gradient_fraction: 1.0 / 3.0,
             step_s,
+            process_groups: ProcessGroups::Proxy,
             stored_sums: spec.stored_sums,
             checkpoint_every_steps: spec.checkpoint_every_steps,
             start_s: START_S,

@@ -17,7 +17,8 @@ fn small() -> Plan {
         cluster = { groups = 4, hosts_per_group = 4, hosts_per_domain = 2, min_groups = 2, \
                     spares_per_domain = 1, hosts_per_machine = 1, hosts_per_block = 1, \
                     state_gb = 1e-9, step_s = 1, spare_warmup_s = 0, borrowed_link_s = 0, \
-                    checkpoint_every_steps = 10, stored_sums = 'off' }
+                    checkpoint_every_steps = 10, stored_sums = 'off', \
+                    coordinators = 3, process_groups = 'proxy' }
         costs = { rejoin_steps = 2, reconnect_s = 0, rendezvous_s = 0, transfer_fraction = 0, \
                   check_steps = 0, warmup_passes = 0, reconnect_fraction = 1, \
                   connects_beside_pass = false, \
