@@ -46,5 +46,5 @@ def _shadow_of(lone: Reduction, groups: int) -> Reduction:
     own = lone._passes
     passes = shadow._open_passes = type(own)(lone._settings, own.flat, 0, allotment)
     own.hashes, own.squares = passes.hashes, passes.squares
-    shadow._sent, shadow.progress = lone._sent, lone.progress
+    shadow._sent, shadow.progress, shadow.norms = lone._sent, lone.progress, lone.norms
     return shadow
