@@ -12,6 +12,8 @@ One rank of FSDP2 on Gloo is killed, in groups of two ranks beside a spare (`ben
 | 2 | Native | 72, 69 | 0.14, 0.16 | 2.7, 2.8 |
 | 4 | Proxy | 111, 111 | 0.18, 0.22 | 2.2, 2.3 |
 | 4 | Native | 93, 120 | 0.18, 0.23 | 3.9, 4.5 |
+| 6 | Proxy | 433 | 0.68 | 8.5 |
+| 6 | Native | 457 | 0.74 | 14.5 |
 
 So on CPUs native groups gain nothing that we can measure, and the broken group is out twice as long. On a GPU the host's time for a collective matters: about 16 µs over plain PyTorch's, against 130 µs for a proxy, on the fake GPU.
 These shares are **projected** from that by `spareline plan`, for 48 groups of 512. They assume that a GPU waits for a tenth of the host's time, and that a process starts in 60 s. No fast kernel is counted.
