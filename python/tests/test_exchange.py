@@ -698,6 +698,25 @@ def test_a_wrong_guess_that_is_sent_again_hides_no_damage_to_another_bucket(lane
     lane.run_step()
 
 
+@pytest.mark.parametrize("kind", ["cpu"])
+def test_damage_to_the_padding_of_a_sum_that_got_votes_reaches_no_later_sum(lane_of, monkeypatch):
+    """It would count in the norm, by which a sharded model is clipped."""
+    flips = [2.0]
+
+    def flip(passes, rows, stage):
+        if passes._rank == 1 and stage.added[1] == passes._bucketing.gradient_floats and flips:
+            rows[stage.width - 1] = flips.pop()
+
+    monkeypatch.setattr(bucketing, "_BUCKET_FLOATS_MIN", 1 << 20)
+    lane, workers = in_zones(lane_of, "two pods", wire_dtype=torch.bfloat16)
+    lane.run_step(workers=workers)
+    before_each(monkeypatch, "add", flip)
+    assert Done.Failed in map(type, lane.exchange(lane.announce(workers)))
+    lane.generation += 1
+    for _ in range(3):
+        lane.run_step(workers=workers)
+
+
 @pytest.mark.parametrize("method", ["add", "pass_on", "note_received"])
 def test_any_bit_that_flips_between_two_stages_is_sent_again(lane_of, method, monkeypatch, caplog):
     flips = [1]

@@ -95,6 +95,8 @@ class Passes:
         further = [torch.zeros_like(target, device="cpu") for _ in offers[1:]]
         for source, offer in zip(further, offers[1:], strict=True):
             _copy(bucketing.views(source, bucket.members, bucket.start), offer)
+        if target.is_cpu:  # It may have held a sum whose damage only another host has seen.
+            self._floats.index_fill_(0, bucketing.paddings[index], 0)
         if offers:
             in_buffer = self._settings.buffer.views(self.flat).plain
             copy = _copy([in_buffer[member] for member in bucket.members], offers[0])

@@ -106,7 +106,7 @@ class SumBuffer:
         return self._stripe is not None
 
     def begin(self, stripe: list[int] | None = None) -> Tensor:
-        """The bytes to build a sum in, on the device. Their padding is zero.
+        """The bytes to build a sum in, on the device. On a GPU their padding is zero.
 
         `stripe` is as in a `Roster`. Without it, the host needs all of the sum.
         """
