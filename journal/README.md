@@ -78,7 +78,7 @@ To see where a step's time goes, read [the fourth table](the-fourth-table.md). T
 | [Checks beside the repeat](checks-beside-the-repeat.md) | A launch waits for three passes, and why a storm of kills costs two batches for each. |
 | [A faster replay](a-faster-replay.md) | Stored gradients are fetched ahead, and gathered over NCCL. |
 | [Replayed steps that share a round](steps-that-share-a-round.md) | Why the log was not what made a replay slow, and what kills, resyncs and restores cost now. |
-| [A replay along trees](a-replay-along-trees.md) | Why a replay of 480 groups was slow and evicted healthy workers, and why a replayed step has no main group. |
+| [A replay along trees](a-replay-along-trees.md) | Why a replay of 480 groups was slow and evicted healthy workers, and why a replayed step keeps its main group. |
 | [Pacing a return](pacing-a-return.md) | The run slows down for a group that could never catch up. |
 | [Restarting a sick process](restarting-a-sick-process.md) | A new process comes before any blame. |
 | **The step** | |

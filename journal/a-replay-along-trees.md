@@ -56,17 +56,17 @@ The leader could have decided instead, but only a logged round reaches all hosts
 
 ## Work after a replayed step
 
-`on_step` may change the state, so its result can be compared with the log only after it has run. A wrong replay therefore overwrote that step's export.
+`on_step` may change the state, so its result can be compared with the log only after it has run. A wrong replay therefore overwrites that step's export.
 
 | Option | Why not |
 |---|---|
 | The main group waits in `run.is_main` until another has checked the step | A lone group has no other, and deputies wait for the main group. |
 | A digest at that question | The ranks of a group could answer differently, and wait in a collective for ever. |
 | No main group only if the script has been edited | It misses an update that is not deterministic, and a step that is computed again with other bits. |
-| **No main group for a step whose work is done** | Chosen. The next step's commit shows that. |
+| No main group for a step whose work is done, which the next step's commit shows | Built in ed6882d5, and taken back. An export that a power cut had taken from the page cache stayed torn or lost, without a word. A plain restart from the checkpoint writes it again. |
+| The same, except in the last minutes before the cut | The log does not say when a step committed, and a file system that uploads in the background may hold a file for longer. |
 
-A replay no longer writes again an export that a power cut has taken from the page cache. It never did for the code after `run.step`, if the step's sum was stored.
-The last step keeps its main group, since the log has nothing to compare its result with, and so does a step whose work no group has finished.
+**So a replayed step keeps its main group.** A wrong replay halts the run, and the right one then writes that export again. A lost export would have had no remedy.
 
 ## What was left
 

@@ -210,7 +210,7 @@ pub struct StepRecord {
     pub norm_squared: f64,
     /// Whether a replay loaded the stored sum, so that no participant computed anything for it.
     pub is_loaded: bool,
-    /// The participant whose script logs, evaluates and saves this step. A replay names none if that is done.
+    /// The participant whose script logs, evaluates and saves this step.
     #[serde(default)]
     pub main_group: Option<GroupId>,
     /// How much data it has trained on.

@@ -188,7 +188,7 @@ fn a_replay_has_deputies_too() {
 }
 
 #[test]
-fn a_replay_does_not_repeat_finished_work_on_a_state_that_it_has_yet_to_check() {
+fn a_replay_repeats_finished_work_since_a_power_cut_may_have_torn_its_files() {
     let mut world = exporting(Shape::plain(3, 1), WORK);
     assert_eq!(commit_within(&mut world, 10), (1, true, false));
     for node in world.host_nodes() {
@@ -197,7 +197,7 @@ fn a_replay_does_not_repeat_finished_work_on_a_state_that_it_has_yet_to_check() 
     }
     assert_eq!(world.run_until(FOR_GOOD, |it| it.committed() > Step(12)), Ok(true));
     assert!(world.counts().replayed_steps >= STEP.0);
-    assert_eq!(world.hooks(STEP).0.len(), 1);
+    assert_eq!(world.hooks(STEP).0.len(), 2);
 }
 
 #[test]

@@ -85,12 +85,6 @@ impl RunState {
         })
     }
 
-    /// Whether a replay must do none of the work after this step, and so names no main group. That work would
-    /// run before the step's result can be compared with the log, and could replace a right export with a wrong one.
-    pub(super) fn is_work_done(&self, step: Step) -> bool {
-        step < self.committed() && self.unfinished.iter().all(|it| it.step != step)
-    }
-
     /// The main group of a step. One that its commit drains or evicts would be lost as an owner.
     pub(super) fn first_owner(&self, groups: &GroupSet, next: &Membership) -> Option<GroupId> {
         groups.iter().min_by_key(|&group| {

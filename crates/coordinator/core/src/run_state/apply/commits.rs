@@ -100,9 +100,7 @@ impl RunState {
             self.recent.pop_front();
         }
         let restore = self.restore;
-        let main_group = self
-            .first_owner(&contributors.without(&idle), next)
-            .filter(|_| !self.is_work_done(step));
+        let main_group = self.first_owner(&contributors.without(&idle), next);
         if is_new {
             self.debt = main_group.map(|owner| self.new_debt(step, owner));
         }
