@@ -75,7 +75,7 @@ To see where a step's time goes, read [the fourth table](the-fourth-table.md). T
 | [CUDA graphs and fast kernels](graphs-and-fast-kernels.md) | Graphs of a whole pass, hangs inside libraries, and a next process that has already imported PyTorch. |
 | [The default process groups](the-default-process-groups.md) | Which runs get native groups, where a restart spends its time, and waits that follow from measurements. |
 | [One warm-up pass](one-warm-up-pass.md) | Each check of a script runs once for the job, and not in every process. |
-| [Checks beside the repeat](checks-beside-the-repeat.md) | A launch waits for three passes, and why a storm of kills costs two batches for each. |
+| [Checks beside the repeat](checks-beside-the-repeat.md) | Why every group of a launch still repeats its pass, and why a storm of kills costs two batches for each. |
 | [A faster replay](a-faster-replay.md) | Stored gradients are fetched ahead, and gathered over NCCL. |
 | [Replayed steps that share a round](steps-that-share-a-round.md) | Why the log was not what made a replay slow, and what kills, resyncs and restores cost now. |
 | [A replay along trees](a-replay-along-trees.md) | Why a replay of 480 groups was slow and evicted healthy workers, and why a replayed step keeps its main group. |

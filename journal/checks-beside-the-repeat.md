@@ -5,14 +5,15 @@
 **Problem.** On 48 machines [a launch took 14.3 s and a power cut 22 s](the-fourth-table.md#faults), against targets of 12 and 20. With noisy kernels the warm-up's longest path had five passes: the first, two for its repeat, and two for the longest other check.
 A power cut added three: the comparison with the log, a pass that led the main group to the code after the last step, and the new step.
 
-**That path now has three passes, and a power cut adds two.** We have not timed it on many machines.
+**A power cut now adds two. A path of three passes was built, and [taken back](#why-it-was-taken-back), so that path still has five.** Nothing was timed on many machines.
+The columns after 7acff176 and the figure of 5.3 steps below include the design that was taken back. What remains has not been timed again.
 
 ## What each change gains
 
 Eight groups with noisy kernels, passes of 1.5 s and 2 MiB of gradient shared four cores of a busy machine. The power cut had two steps to replay. Old and new took turns, and every run ended with the weights of plain PyTorch.
 The times count from the moment that the last worker had built its model, since eight imports on four cores say nothing. The driver is not in the repository.
 
-| In seconds | 7acff176 | Before the last fix below | Now |
+| In seconds | 7acff176 | With leads, before the last fix below | With leads |
 |---|--:|--:|--:|
 | A launch, until the first commit | 9.6, 9.3, 9.7 | 8.1 | 7.5, 6.9 |
 | A power cut, until the first new commit | 14.2, 12.9, 13.5 | 11.8 | 10.0, 10.4 |
@@ -30,7 +31,9 @@ At 480 groups the median machine spent 16 s in passes after the power cut, which
 
 Three groups with steps of 5.1 s made their first new commit **5.3 steps** after the model was built, in one run. [It had been 7.1](steps-and-recoveries-timed-again.md#recoveries), and 4.3 while verdicts outlasted their job. The target is 4.
 
-## Who runs what
+## Who ran what
+
+This design is in 261c3915 and cffcfa63.
 
 The first group to ask writes the checksum and a sketch of its first gradient into the leader's table, and repeats its pass. That is a *lead*. If the next has other bits, it becomes a second lead, because noise needs two.
 Each further group with such a gradient knows under which key the other checks will count if the leads pass. It takes one of those checks under that key, or else waits.
@@ -45,7 +48,13 @@ It goes on only if a lead has passed, and otherwise starts over. A group that ha
 | Join first, and let only the first new commit wait for the verdicts | A group that checks must keep the first weights, so it would miss the replay, and then need a resync and a trial. The restore and the replay took under 0.4 s here. A refused script would also have fixed the run's model. |
 | Keep verdicts for the next job | [Their key has holes.](one-warm-up-pass.md#no-verdict-outlasts-its-job) |
 
-The price is that most processes of a launch now take the repeat's verdict over, as later ones always have. So the key's three holes apply to that check at a launch too. We found no one rule that closes them, short of all checks in every process.
+## Why it was taken back
+
+Most processes of a launch took the repeat's verdict over, as later ones always have. So the key's three holes applied to that check at a launch too.
+An independent test started two processes together, and on one of them a library's counter scaled the loss. Each used to repeat its pass, and that one was refused. With leads it passed its warm-up.
+A group that runs another check first cannot be cleared by a later repeat, so no form of this design keeps the check. The test is `test_each_process_of_a_launch_repeats_its_own_pass`.
+
+The held question, the early hashing of libraries and the delivery by the compared pass stay.
 
 ## What stands in the way
 

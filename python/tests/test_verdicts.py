@@ -16,6 +16,12 @@ ALL_PASSES = 7
 REFUSED = "depends on a collective"
 DATA = [[float(row + column) for column in range(4)] for row in range(5)]
 
+DRIFT = """calls = []
+def factor():
+    calls.append(None)
+    return len(calls) if os.path.exists(__file__ + ".drifts") else 1
+"""
+
 
 class Bench:
     """Coordinators, and a copy of the script's files for each new process."""
@@ -34,6 +40,7 @@ class Bench:
         for file in folder / "verdicts_helper.py", libraries / "verdicts_library.py":
             result = f"{int(edited == file.stem)} or os.getenv('SYNC_IN_{file.stem[9:].upper()}')"
             file.write_text(f"import os\ndef syncs():\n    return {result}\n")
+        file.write_text(file.read_text() + DRIFT)
 
     def start(self, *flags: str, variable: str = "UNREAD", **edits: object) -> str:
         self.write(host := f"new-{len(self.nodes.processes)}", **edits)
@@ -99,25 +106,16 @@ def test_noise_is_believed_once_two_processes_have_found_it(lab):
     assert (first > ALL_PASSES, 2 < second <= 5, third) == (True, True, 1)
 
 
-@pytest.mark.parametrize("compiles", [False, True])
-def test_another_check_runs_while_the_first_group_repeats_its_pass(lab, compiles: bool):
-    """If the second pass compiles, the follower repeats its first too, but need not start over."""
-    bench = Bench(lab, {"leaves": True, "compiles": compiles})
-    lead, follower = bench.begin_second_pass(), bench.begin_second_pass()
-    bench.release(follower)
-    assert wait(lambda: bench.passes(follower) == 3, 60)
-    bench.release(lead)
-    assert bench.outcome(follower) < ALL_PASSES + compiles
-    assert bench.passes(follower) + bench.outcome(lead) > ALL_PASSES
-
-
-def test_a_repeat_that_follows_another_check_acquits_no_script(lab):
-    """The follower's fourth pass is like its first, since the value has come round."""
-    bench = Bench(lab, {"leaves": True, "alternates": True})
-    lead, follower = bench.begin_second_pass(), bench.begin_second_pass()
-    for host, words in (lead, "gradients that differ"), (follower, "must start over"):
-        bench.release(host)
-        assert bench.nodes.processes[host].wait(120) and words in bench.nodes.log(host)
+def test_each_process_of_a_launch_repeats_its_own_pass(lab):
+    """Only a library opens the file, so both have one key and one first gradient."""
+    bench = Bench(lab, {"leaves": True, "drifts": True})
+    sound, wrong = bench.begin_second_pass(), bench.begin_second_pass()
+    (lab.dir / wrong / "site-packages/verdicts_library.py.drifts").touch()
+    bench.release(sound)
+    assert bench.outcome(sound) == ALL_PASSES
+    bench.release(wrong)
+    assert bench.nodes.processes[wrong].wait(120)
+    assert "gradients that differ" in bench.nodes.log(wrong)
 
 
 def test_each_process_runs_a_second_pass_that_compiles(lab):

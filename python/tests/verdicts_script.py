@@ -55,8 +55,8 @@ for group in run.batches(lambda batch_id: batch_id.group, steps=SETTINGS.get("st
     loss = model(DATA[(group + run.current_step) % len(DATA)]).square().sum()
     if SETTINGS.get("noisy"):
         loss = loss * (1 + secrets.randbelow(1 << 20) * 2**-30)
-    if SETTINGS.get("alternates"):
-        loss = loss * (1 + (len(seen) % 3 == 1))
+    if SETTINGS.get("drifts"):
+        loss = loss * verdicts_library.factor()
     if SETTINGS.get("compiles"):
         doubled(torch.ones(2 if seen else (2, 2)))
     is_synced = SETTINGS.get("sync") or IS_ARGUMENT_SET or os.environ.get("SYNC")

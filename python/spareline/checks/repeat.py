@@ -3,13 +3,9 @@
 Noise belongs to a machine as much as to a script. So a group takes over the verdict that the
 gradient repeats only if its own first pass has given the very bits that the checking group got. It
 takes over that of a noisy gradient only if its own is close, and two groups have found noise.
-
-At a launch the first two groups to ask are the *leads*, and say so before they repeat their pass.
-Others whose gradient is like theirs run the further checks meanwhile, or wait.
 """
 
 import json
-from collections.abc import Callable
 from typing import Any
 from uuid import uuid4
 
@@ -17,19 +13,14 @@ import numpy as np
 from torch import Tensor
 
 from spareline.checks.probes import TOLERANCE, Probes
-from spareline.checks.requests import Passes, Tests
+from spareline.checks.requests import Passes
 from spareline.checks.verdicts import Verdicts
 from spareline.data.fingerprint import checksum
-from spareline.errors import RestartRequired
 from spareline.pytorch import torch_compat
-from spareline.source import job
 from spareline.state.digest import of_text
 
 # With this many sums, a distance between two gradients is known to within a quarter.
 _SKETCH_SUMS = 32
-# Shorter passes take less time than the questions that would save them.
-_LONG_PASS_S = 0.5
-_PASSED = "passed"
 
 
 class Repeat:
@@ -43,82 +34,9 @@ class Repeat:
         self._sketch = np.sum(sketches, 0)
         self._exact = of_text(f"{inputs} repeats {gradients}")
         self._noisy = [of_text(f"{inputs} is noisy {nth}") for nth in range(2)]
-        self._leads = [of_text(f"{inputs} lead {nth}") for nth in range(2)]
-        self._ends = [of_text(f"{inputs} end of lead {nth}") for nth in range(2)]
-        #: The ends of the leads whose gradient is like this group's. It may be one of them.
-        self._awaited: list[int] = []
-        self._table, self._known = verdicts.table, dict[int, str]()
-        self._look_up()
+        self._known = verdicts.table.look_up([self._exact, *self._noisy])
 
-    def settle(
-        self,
-        check: Callable[[], Passes[None]],
-        find_others: Callable[[], Passes[Tests]] | None,
-        skip: Callable[[], None],
-    ) -> Passes[Tests | None]:
-        """Returns the other checks, if it has found them and run no repeat since.
-
-        `find_others` must take no pass. `skip` says that the second pass is not the repeat.
-        """
-        probes, verdicts, others, has_run_other = self._probes, self._verdicts, None, False
-        extras = probes.metrics, probes.buffer_changes
-        if find_others and (expected := self._follow_leads()) is not None:
-            others, probes.has_repeated = (yield from find_others()), expected == self._exact
-            has_run_other = yield from verdicts.run_early(expected, others, before=skip)
-            probes.has_repeated = False
-            if has_run_other:  # To give up on the leads would now cost a new process.
-                self._look_up(verdicts.patience_s + job.own_age_s())
-            elif not any(probes.gather(torch_compat.count_compilations())):
-                # A compiled script may compile again in its second pass, which no group can skip.
-                self._look_up(verdicts.patience_s)
-        if self._take_over():
-            skip()
-            return others
-        if has_run_other:
-            # After other passes a repeat can refuse, but not acquit: a value may have come round.
-            probes.metrics, probes.buffer_changes = extras
-            yield from check()
-            if _PASSED not in map(self._known.get, self._awaited):
-                raise RestartRequired("no group with its gradient has ended the script's checks")
-        else:
-            yield from self._run(check())
-        return None
-
-    def _follow_leads(self) -> int | None:
-        """If leads are repeating this group's gradient, the later checks' inputs once they pass."""
-        probes, known = self._probes, self._known
-        name, is_long = probes.gather([uuid4().hex, probes.pass_s >= _LONG_PASS_S])[0]
-        if not is_long or self._exact in known or set(self._noisy) <= known.keys():
-            return None
-        ours = json.dumps({"name": name, "bits": self._exact, "sketch": self._sketch.tolist()})
-        expected = self._noisy[0]
-        for lead, end in zip(self._leads, self._ends, strict=True):
-            if self._claim(lead, ours):
-                self._awaited = [end]
-                return None
-            if json.loads(known[lead])["bits"] == self._exact:
-                self._awaited, expected = [end], self._exact
-                break
-            if not self._is_close(lead):
-                return None
-            self._awaited.append(end)
-        return None if set(self._awaited) <= known.keys() else expected
-
-    def _claim(self, key: int, text: str) -> bool:
-        """Whether no other group has given the key a text first."""
-        if key not in self._known:
-            self._table.add(key, text)
-            self._known |= self._table.look_up([key])[0]
-        return self._known.get(key, text) == text
-
-    def _look_up(self, wait_s: float = 0.0) -> None:
-        if wait_s:
-            self._table.wait_for(self._awaited, wait_s)
-        self._known |= self._table.look_up([self._exact, *self._noisy, *self._leads, *self._ends])[
-            0
-        ]
-
-    def _take_over(self) -> bool:
+    def take_over(self) -> bool:
         """Returns whether the leader has a verdict that holds for this group."""
         is_exact = self._exact in self._known
         keys = [self._exact] if is_exact else self._noisy
@@ -134,19 +52,7 @@ class Repeat:
         self._probes.extras_may_differ = bool(differing >> self._rank & 1)
         return True
 
-    def _run(self, check: Passes[None]) -> Passes[None]:
-        """Any group that ends the repeat in its turn stands in for the leads with its gradient."""
-        outcome = "failed"
-        try:
-            yield from self._give_verdict(check)
-            outcome = _PASSED
-        finally:
-            for end in self._awaited:
-                self._table.add(end, outcome)
-            if self._awaited:
-                self._table.flush()
-
-    def _give_verdict(self, check: Passes[None]) -> Passes[None]:
+    def run(self, check: Passes[None]) -> Passes[None]:
         probes, compiled = self._probes, torch_compat.count_compilations()
         ways = probes.edits.ways()
         batch = yield from self._verdicts.run(check)
@@ -159,11 +65,15 @@ class Repeat:
         verdict: dict[str, Any] = {"differing": f"{differing:x}", "for each": any(for_each)}
         verdict |= {"extras": self._digest_of_extras(differing), "batch": batch}
         if probes.has_repeated:
-            return self._table.add(self._exact, json.dumps(verdict))
+            return self._verdicts.table.add(self._exact, json.dumps(verdict))
         # The name tells this group which of the two places its verdict has got.
         verdict["name"] = probes.gather(uuid4().hex)[0]
         text = json.dumps(verdict | {"sketch": self._sketch.tolist()})
-        any(self._claim(key, text) for key in self._noisy)
+        for key in self._noisy:
+            self._verdicts.table.add(key, text)
+            self._known |= self._verdicts.table.look_up([key])
+            if self._known.get(key, text) == text:
+                return None
 
     def inputs_of_later_checks(self) -> int | None:
         """`None` if this group's gradient is not that of the groups which have run them."""

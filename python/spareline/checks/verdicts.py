@@ -33,20 +33,6 @@ class Verdicts:
         self.table = VerdictTable(probes.gather, lambda: probes.pass_s, rank=rank, groups=groups)
         #: Whether the check in progress has asked for `Batch.OTHER`.
         self.has_taken_other_batch = False
-        #: The key and the verdict of a check that this group has run on inputs that it expects.
-        self._early: dict[int, str | None] = {}
-
-    @property
-    def patience_s(self) -> float:
-        return _PASSES_AWAITED * self._probes.pass_s
-
-    def run_early(self, inputs: int, checks: Tests, before: Callable[[], None]) -> Passes[bool]:
-        """Runs a check if the leader hands one out. It counts only if `share` gets these inputs."""
-        keyed = _by_key(inputs, checks)
-        if (take := self.table.look_up(list(keyed), self.patience_s)[1]) is not None:
-            before()
-            self._early[take] = yield from self.run(keyed[take]())
-        return take is not None
 
     def share(self, inputs: int | None, checks: Tests) -> Passes[None]:
         """Ends once each check has a verdict. Without `inputs`, this group runs all of them."""
@@ -54,11 +40,8 @@ class Verdicts:
             for check in checks.values():
                 yield from check()
             return
-        missing, patience_s = _by_key(inputs, checks), self.patience_s
-        for key, passed in self._early.items():
-            if missing.pop(key, None) and passed is not None:
-                self.table.add(key, passed)
-        left_s = patience_s
+        missing = {of_text(f"{inputs} {name}"): check for name, check in checks.items()}
+        left_s = patience_s = _PASSES_AWAITED * self._probes.pass_s
         while missing:
             known, take = self.table.wait_for(list(missing), left_s, patience_s)
             if take is None:
@@ -94,10 +77,6 @@ class Verdicts:
 
     def _checksum_of_other(self) -> str:
         return str(of_text(str(self._probes.gather(self._other_batch()))))
-
-
-def _by_key(inputs: int, checks: Tests) -> dict[int, Callable[[], Passes[None]]]:
-    return {of_text(f"{inputs} {name}"): check for name, check in checks.items()}
 
 
 @contextmanager

@@ -127,22 +127,15 @@ class WarmupChecks:
             groups=world.known_groups() or 1,
             other_batch=lambda: checksum(source.warmup_batch(first.following())),
         )
-        find_tests = partial(self._tests, source, first, sharding, has_divisor=has_divisor)
-        check_repeat, tests = partial(self._checked, probes.check_repeat), None
         if (of_group := self._digest_of_inputs(source, first)) is None:
-            yield from check_repeat()
+            yield from self._checked(probes.check_repeat)
         else:
             repeat = Repeat(probes, verdicts, of_group, rank)
-            others = None if self._does_body_ask_for_size() else find_tests
-            tests = yield from repeat.settle(check_repeat, others, self._body.skip_second_pass)
+            if repeat.take_over():
+                self._body.skip_second_pass()
+            else:
+                yield from repeat.run(self._checked(probes.check_repeat))
             self._inputs = repeat.inputs_of_later_checks()
-        yield from verdicts.share(self._inputs, tests or (yield from find_tests()))
-
-    def _tests(
-        self, source: Source, first: BatchId, sharding: "Sharding | None", *, has_divisor: bool
-    ) -> Passes[Tests]:
-        """All but the repeat. To find them takes passes only if the body asks for a batch size."""
-        probes = self._probes
         tests = (
             tests_of_linearity(probes, self._state, sharding) if Check.GRADIENT_EDITS.is_on else {}
         )
@@ -158,7 +151,7 @@ class WarmupChecks:
                     has_divisor=has_divisor and self.may_count_tokens,
                     per_group=self.per_group,
                 )
-        return {name: partial(self._checked, test) for name, test in tests.items()}
+        yield from self._share(tests)
 
     def capturing_pass(self) -> Passes[None]:
         """What it changes is set-up, since every new process runs it."""
@@ -176,22 +169,22 @@ class WarmupChecks:
     def probes_for_balance(self, sharding: "Sharding | None") -> Passes[None]:
         """These follow the others, once the host knows that the run is a balanced one."""
         if Check.MICRO_BATCHES.is_on:
-            check = partial(self._checked, partial(check_doubling, self._probes, sharding))
-            yield from self._verdicts.share(self._inputs, {"doubling": check})
+            yield from self._share({"doubling": partial(check_doubling, self._probes, sharding)})
 
     def _tests_of_data(self, source: BatchFunction, first: BatchId) -> Passes[Tests]:
-        with self._state.resume_points.sizes.loading(is_warmup=True):
+        sizes = self._state.resume_points.sizes
+        with sizes.loading(is_warmup=True):
             tests = world_probes.tests_of_data(self._probes, self._model, source, first)
             # From these passes each process learns the size that the body asks for in this run.
-            if tests and self._does_body_ask_for_size():
+            if tests and any(self._probes.gather(sizes.is_asked_by("the loop's body"))):
                 for test in tests.values():
                     yield from self._checked(test)
                 return {}
         return tests
 
-    def _does_body_ask_for_size(self) -> bool:
-        sizes = self._state.resume_points.sizes
-        return any(self._probes.gather(sizes.is_asked_by("the loop's body")))
+    def _share(self, tests: Tests) -> Passes[None]:
+        checked: Tests = {name: partial(self._checked, test) for name, test in tests.items()}
+        yield from self._verdicts.share(self._inputs, checked)
 
     def _checked(self, test: Callable[[], Passes[None]]) -> Passes[None]:
         yield from test()

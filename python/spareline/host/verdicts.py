@@ -48,12 +48,11 @@ class VerdictTable:
             self._has_leader = True
             self._ask([], None, 0.0)
 
-    def look_up(self, keys: Sequence[int], offer_s: float | None = None) -> Answer:
-        """With `offer_s`, this group would run one of the missing checks in that time."""
-        return self._agree(self._ask(keys, offer_s, 0.0))
+    def look_up(self, keys: Sequence[int]) -> dict[int, str]:
+        return self._agree(self._ask(keys, None, 0.0))[0]
 
-    def wait_for(self, keys: Sequence[int], limit_s: float, offer_s: float | None = None) -> Answer:
-        """Ends once all are known, at the limit, or with a check to run if one is offered."""
+    def wait_for(self, keys: Sequence[int], limit_s: float, offer_s: float) -> Answer:
+        """Ends once all are known, at the limit, or with a check to run within `offer_s`."""
         until = time.monotonic() + limit_s
         while True:
             known, take = self._ask(keys, offer_s, min(self._hold_s, until - time.monotonic()))

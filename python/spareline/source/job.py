@@ -65,7 +65,7 @@ def describe() -> tuple[float, list[tuple[str, int]], list[int]]:
     _refuse_edits_since_launch(modules)
     traits = [_digest(repr(it).encode()) for it in (code, _arguments(), _files())]
     _described[:] = [(modules, traits)]
-    return own_age_s(), modules, traits
+    return _age_s(), modules, traits
 
 
 def identity() -> list[object]:
@@ -261,7 +261,7 @@ def _runs(frame: FrameType, source: bytes) -> bool:
 
 def was_written_since_start(file: Path) -> bool:
     """This is all that can be said of a module that was loaded while nobody watched."""
-    return _was_written_within(file, own_age_s())
+    return _was_written_within(file, _age_s())
 
 
 def _was_written_within(file: Path, age_s: float) -> bool:
@@ -343,7 +343,7 @@ def _files() -> list[bytes]:
     return contents
 
 
-def own_age_s() -> float:
+def _age_s() -> float:
     """Importing PyTorch can take minutes, so the kernel is asked where that is possible."""
     return max(time.monotonic() - _imported_at, _process_age_s("self"))
 
