@@ -40,6 +40,9 @@ The report had to follow the sum, because it told everybody the checksums of wha
 
 The first round of a generation has the former report, and so do the 1,000 steps after any damage. So a bad path is named as before, and only its first flip costs a redo.
 
+**We had missed the padding.** The hosts that see no damage hand their sum over, and its memory serves a later step. The packing for `bfloat16`, or for several gradients, did not clear the padding there.
+A flip in it so entered later norms. A run with FSDP2, which is clipped by that norm, ended 0.005 from plain PyTorch's weights. A CPU now clears the padding in every packing, and the same kind of run has the exact weights.
+
 ## The wait for the commit is the exchange's tail again
 
 From the last exchange until half of the updates had begun took 216 or 217 ms in the three runs above. That is four crossings and 17 ms, on a busy disk.
