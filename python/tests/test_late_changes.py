@@ -124,6 +124,32 @@ def test_on_step_cannot_change_a_class():
             assert (commit := run.step()) is None or commit.step <= 2
 
 
+def test_a_lazy_module_that_has_been_loaded_may_take_its_class_in_the_first_pass():
+    (model := nn.LazyLinear(1)).load_state_dict(nn.Linear(2, 1).state_dict())
+    run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+    for batch in run.batches(lambda _: torch.ones(2), steps=2):
+        model(batch).sum().backward()
+        run.step()
+    assert type(model) is nn.Linear
+
+
+def test_transformers_may_turn_its_checkpointing_on_again_after_an_evaluation():
+    """Each time adds a hook to the embedding."""
+    import transformers
+
+    sizes = {"vocab_size": 4, "hidden_size": 4, "intermediate_size": 4, "num_attention_heads": 1}
+    model = transformers.LlamaForCausalLM(transformers.LlamaConfig(num_hidden_layers=1, **sizes))
+    model.gradient_checkpointing_enable()
+    run, commits = spareline.Run(model, torch.optim.SGD(model.parameters())), []
+    for batch in run.batches(lambda _: torch.ones(1, 2, dtype=torch.long), steps=4):
+        model(batch, labels=batch).loss.backward()
+        if commit := run.step():
+            commits.append(commit.step)
+            model.gradient_checkpointing_disable()
+            model.gradient_checkpointing_enable()
+    assert commits == [1, 2, 3, 4]
+
+
 def lend_other_weights(model: nn.Linear, _: Optimizer) -> None:
     own, model.bias = model.bias, nn.Parameter(torch.zeros(1))
     model.bias = own

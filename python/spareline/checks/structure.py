@@ -19,7 +19,7 @@ from spareline.state.optimizers import list_parameters
 from spareline.state.tables import Tables
 
 #: The hooks of these packages change no result, and come at any step.
-_OBSERVERS = ("spareline.", "transformers.utils.output_capturing.")
+_OBSERVERS = ("spareline.", "transformers.utils.output_capturing.", "transformers.modeling_utils.")
 
 
 class _Parts(ABC):
@@ -69,7 +69,8 @@ class Structure(_Parts):
             for key in () if is_excluded(module) else torch_compat.persistent_buffers(module):
                 yield f"the persistent buffer `{plain_name(f'{path}.{key}').lstrip('.')}`", [module]
         for prefix, module in self._first.modules:
-            yield f"the class of `{prefix.removesuffix('.') or 'the model'}`", [type(module)]
+            kind = torch_compat.lasting_class(module)
+            yield f"the class of `{prefix.removesuffix('.') or 'the model'}`", [kind]
         groups = (it["params"] for each in self._optimizers for it in each.param_groups)
         yield "the `params` of an optimizer", (p for it in groups for p in [*sorted(it, key=id), 0])
 

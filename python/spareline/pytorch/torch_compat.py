@@ -235,6 +235,11 @@ def tables_of_weights(module: nn.Module) -> list[Any]:
     return [module._modules, module._parameters]
 
 
+def lasting_class(module: nn.Module) -> type:
+    """A lazy module takes another class in its first pass, even if it has been loaded before."""
+    return getattr(type(module), "cls_to_become", None) or type(module)
+
+
 def tables_of_wiring(module: nn.Module) -> list[Any]:
     return [module._modules, *hook_tables(module)]
 
