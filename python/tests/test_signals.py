@@ -5,11 +5,13 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import torch
 
 from cluster import PATIENCE_S, Cluster
+from cluster.disk import faulty_disk
 from cluster.processes import family
 from spareline.host import signals
 from spareline.source.flags import Flags
@@ -157,6 +159,38 @@ class Results:
 sys.keep, os.results = [os, output], Results()
 """
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "written\n"
+
+
+PRINTS = """
+import os, resource, sys
+from pathlib import Path
+from spareline import _native
+from spareline.process import output
+output.outlive_reader()
+resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))
+(flag := Path(os.environ["DISK_FLAG"])).touch()
+for nth in range(1000):
+    print(nth, flush=True)
+for _ in range(100):
+    print(end=" " * 2**20, flush=True)
+flag.unlink()
+while Path(sys.argv[1]).stat().st_size < 64 * 2**20:
+    _native.finish_output()
+_native.finish_output()
+print("last", flush=True)
+os.kill(os.getpid(), 9)
+"""
+
+
+def test_the_output_for_a_frozen_disk_waits_in_its_order_and_within_limits(tmp_path):
+    (log := tmp_path / "logs/output").parent.mkdir()
+    env, _ = faulty_disk(SimpleNamespace(dir=tmp_path), "frozen", log.parent)
+    with log.open("w") as file:
+        command = [sys.executable, "-c", PRINTS, log]
+        done = subprocess.run(command, stdout=file, env=os.environ | env, timeout=PATIENCE_S)
+    assert done.returncode == -signal.SIGKILL
+    assert log.read_text().split() == [*map(str, range(1000)), "last"]
+    assert log.stat().st_size < 65 * 2**20
 
 
 def test_a_flag_that_is_set_just_before_on_step_does_not_cut_it_short(monkeypatch):
