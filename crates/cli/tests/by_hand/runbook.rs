@@ -90,6 +90,17 @@ fn a_pin_of_a_damaged_checkpoint_that_only_the_store_has_fails() {
     }
     let pin = format!("checkpoint pin {}", old.step);
     cluster.run(&pin);
+    // A link to itself gives an error that does not show a loss.
+    let (folder, away) = (folder_of(&cluster, &old), folder_of(&cluster, &old).with_extension("a"));
+    fs::rename(&folder, &away).unwrap();
+    std::os::unix::fs::symlink(&folder, &folder).unwrap();
+    for (flag, why) in [("", "not known to be sound"), ("--timeout-s 0", "still being read")] {
+        let said = cluster.try_run(&format!("{pin} {flag}"));
+        assert_eq!(said.status.code(), Some(1));
+        assert!(String::from_utf8_lossy(&said.stderr).contains(why), "{said:?}");
+    }
+    fs::remove_file(&folder).unwrap();
+    fs::rename(away, folder).unwrap();
     damage(&cluster, &old);
     assert_eq!(cluster.try_run(&pin).status.code(), Some(1));
 }

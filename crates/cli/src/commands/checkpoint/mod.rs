@@ -43,7 +43,7 @@ enum Action {
     Export(export::Args),
     /// Keep a checkpoint of a live run, however many newer ones there are
     #[command(after_help = "Example:\n  spareline checkpoint pin 5000 --config run.toml")]
-    Pin(pin::Args),
+    Pin(pin::PinArgs),
     /// Let a pinned checkpoint be removed again
     #[command(after_help = "Example:\n  spareline checkpoint unpin 5000 --config run.toml")]
     Unpin(pin::Args),

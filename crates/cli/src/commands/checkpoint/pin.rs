@@ -1,13 +1,13 @@
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{anyhow, bail};
 use spareline_coordinator::{
     admin::Client,
     status::{Detail, Status},
 };
 use spareline_protocol::{Command, PlanChange, Step};
 use spareline_store::StoreError;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::confirm::{Depth, check_copy, has_no_live_host, run_id, store_location};
 use crate::{exit::Exit, options};
@@ -23,12 +23,24 @@ pub struct Args {
     cluster: options::Cluster,
 }
 
-pub async fn pin(Args { step, cluster }: Args) -> anyhow::Result<Exit> {
+#[derive(clap::Args)]
+pub struct PinArgs {
+    #[command(flatten)]
+    checkpoint: Args,
+    /// Stop waiting for the read of the store's copy after this long. The pin stays
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    timeout_s: u32,
+}
+
+pub async fn pin(args: PinArgs) -> anyhow::Result<Exit> {
+    let PinArgs { checkpoint: Args { step, cluster }, timeout_s } = args;
     let client = cluster.client()?;
     let term = client.status(Detail::Summary).await?.term;
     client.command(Command::Plan(PlanChange::Pin(Step(step)))).await?;
     eprintln!("the checkpoint of step {step} is kept until it is unpinned");
-    match is_unreadable(&client, &cluster, Step(step), term).await {
+    let read = is_unreadable(&client, &cluster, Step(step), term);
+    let too_long = |_| Err(anyhow!("it is still being read after {timeout_s} s"));
+    match timeout(Duration::from_secs(timeout_s.into()), read).await.unwrap_or_else(too_long) {
         Ok(false) => Ok(Exit::Success),
         Ok(true) => bail!(
             "its copy in the store cannot be read, and the disks have none\n\n\
@@ -43,7 +55,7 @@ pub async fn pin(Args { step, cluster }: Args) -> anyhow::Result<Exit> {
 
 /// A pin has hosts read the store's copy. If that is damaged, they upload the one on their disks.
 ///
-/// This process reads it if no host is running, or if the leader of that `term` has gone.
+/// This process reads it if no host is running or could read it, or if the leader of that `term` has gone.
 async fn is_unreadable(
     client: &Client,
     cluster: &options::Cluster,
@@ -55,10 +67,12 @@ async fn is_unreadable(
     let mut gap = POLL_GAP_MIN;
     while is_durable().await? {
         let status = client.status(Detail::Hosts).await?;
-        if has_no_live_host(&status) || status.term != term {
+        let is_over = !status.checkpoints.is_confirming_store;
+        let has_failed = is_over && status.checkpoints.is_store_unchecked;
+        if has_failed || has_no_live_host(&status) || status.term != term {
             read_copy(client, cluster, &status, step).await?;
             break;
-        } else if !status.checkpoints.is_confirming_store {
+        } else if is_over {
             break;
         }
         sleep(gap).await;

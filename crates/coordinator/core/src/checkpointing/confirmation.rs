@@ -39,6 +39,7 @@ impl CheckpointManager {
     }
 
     /// Whether the last host went away, or a stop ended, before any host had looked at the store.
+    /// A read that has failed without a verdict counts too.
     pub fn is_store_unchecked(&self) -> bool {
         self.is_store_unchecked
     }

@@ -82,6 +82,8 @@ impl CheckpointManager {
                     self.report_damage(now, shard.id.step, why);
                 }
                 self.on_confirmed(cluster, shard.id.step, outcome);
+                // An only copy that has not answered gets no label, so nothing else would tell.
+                self.is_store_unchecked |= !self.proposals.is_doubting();
             }
         }
     }

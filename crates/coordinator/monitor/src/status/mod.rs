@@ -553,7 +553,7 @@ pub struct Checkpoints {
     /// Whether a host is looking for the store's newest checkpoint, so that `store` may be too hopeful.
     #[serde(default)]
     pub is_confirming_store: bool,
-    /// Whether no host was left to look for it, so that `store` is only the log's word.
+    /// Whether no host was left to look, or could read it, so that `store` is only the log's word.
     #[serde(default)]
     pub is_store_unchecked: bool,
     /// The pinned checkpoints that the hosts' disks have, and the run's store lacks.
