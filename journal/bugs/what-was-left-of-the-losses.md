@@ -11,6 +11,7 @@ A library's hook, a hook in another's place and a changed `__class__` made a wor
 
 **Fix.** `checks/structure.py` has one rule: each part stays the object that it was. Tensors and classes count from the `Run`, and hooks and submodules from the end of the first pass. FSDP2's gathered parameter stands for its shard.
 Only Spareline's own hooks are left out, and those with which Transformers collects hidden states, since it adds them at the first call that asks for those.
+A second reader tried 28 uses of libraries, and found two sound ones that the rule had begun to refuse. A lazy module takes its class in the first pass, and Transformers adds a hook whenever its checkpointing is turned on again. Both are allowed again.
 
 **Cost.** A class that a pass switches before its forward pass was sound, and is now refused. So is a library's hook that only logs, if it comes after the first pass. **Tests.** `test_late_changes.py` and `test_one_time_code.py`.
 
@@ -39,7 +40,7 @@ The first test passed without the fix. A simulated trainer declares its script a
 The only group was drained by SIGTERM with a notice of 96 s. Its state of 3.3 MB and two steps' sums, each once for the gradient log and once to catch up, had to cross a link of 125 kB/s. That takes 62 s.
 The run paused after half of the notice to save its only copy, as the manual says, and a save of 26 s needs that. The checker demanded a drain without a pause too, because it was written for a notice of 100 steps, which the seeds of pre-emptions shorten.
 
-The check was wrong. It still demands all of that until a second before half of the notice, and allows the pause only for a lone group whose state takes over a quarter of the notice on its link.
+The check was wrong. It still demands all of that until a second before half of the notice, and allows the pause only for a lone group whose state takes over a quarter of the notice on its link. Even then it allows no restore.
 
 ## Commands and launchers
 

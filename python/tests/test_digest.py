@@ -39,6 +39,11 @@ def assert_hashes_like_torch(device: str) -> None:
     ways = device_digest.hash_with_kernel, device_digest.hash_with_torch
     found, expected = ([it.tolist() for it in way(floats, keys, device)] for way in ways)
     assert found == expected and found[1] != sum(it.sum() for it in floats)
+    for empty in [], floats[1:2]:
+        found, expected = (
+            [it.tolist() for it in way(empty, keys[: len(empty)], device)] for way in ways
+        )
+        assert found == expected == [[0] * len(empty), 0]
     tensors = [it.to(dtype) for it in floats[:4] for dtype in (torch.float32, torch.bfloat16)]
     assert device_digest.each_with_kernel(tensors).equal(device_digest.each_with_torch(tensors))
 

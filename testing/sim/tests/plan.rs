@@ -167,6 +167,24 @@ fn only_a_default_min_groups_follows_a_resize() {
 }
 
 #[test]
+fn a_default_min_groups_follows_resizes_that_are_interrupted() {
+    for seed in 0..8 {
+        let mut world =
+            start(seed, |it| (it.spec.min_groups, it.spec.is_min_groups_default) = (2, true));
+        for (groups, min_groups) in [(1, 1), (3, 2)] {
+            change(&mut world, PlanChange::Resize(groups));
+            interrupt(&mut world, seed);
+            until(&mut world, |it| {
+                (it.spec().groups, it.spec().min_groups) == (groups, min_groups)
+            });
+            train(&mut world, 3);
+            replay_everything(&mut world);
+            assert_eq!(world.run_state().unwrap().spec().min_groups, min_groups);
+        }
+    }
+}
+
+#[test]
 fn new_settings_survive_an_interruption_and_a_replay() {
     for seed in 0..8 {
         let mut world = start(seed, |_| {});
