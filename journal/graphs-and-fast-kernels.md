@@ -43,6 +43,8 @@ The reason for making none was wrong. torchtitan's `AdamW` is a subclass, and a 
 | Capture once, and copy what has moved back before each replay | That is how an optimizer's own graph is kept. It copies the whole gradient whenever the sum lies in another buffer, and must refuse a new weight decay. |
 | Keep each graph under a description of its inputs | Chosen. The description has the addresses and every plain value. A graph is made when one comes a second time, so a step that makes state is never captured, and nothing needs refusing. |
 
+Inputs that come twice do not show that a step has no effect in Python. Rewinds to before a parameter's first gradient had the making of its state captured, and that state was then never kept. So a description counts only if its step has left it as it was. It also has the optimizer's own numbers, such as a counter.
+
 The hooks run around the graph. Inside it they would run only in the step of the capture, which is another one on each host.
 
 The first test with Megatron made no graph at all. Its recipe has a schedule of the weight decay, which is a plain number, and which Megatron's own graph would have frozen. Such a run steps without a graph, and is warned.

@@ -3,6 +3,7 @@
 import os
 from collections import Counter
 from copy import deepcopy
+from functools import wraps
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
@@ -162,3 +163,57 @@ def test_the_updates_graph_is_made_again_for_other_memory_and_other_settings(mon
     assert graphs_script.updates_from_graphs(tmp_path) == ["crr" * 3] and sum(hooked) == 10
     with pytest.raises(BadInputError, match="capturable=True"):
         graphs_for([torch.optim.Adam(graphs_script.new_model().parameters())], torch.device("cuda"))
+
+
+class Momentum(torch.optim.Optimizer):
+    """Its step has the `quirk`, which a replay would leave out."""
+
+    def __init__(self, parameters, quirk: str) -> None:
+        super().__init__(parameters, {"capturable": True, "betas": (torch.tensor(0.9123).cuda(),)})
+        self.quirk, self.steps = quirk, 0
+
+    def halving(step):
+        @wraps(step)
+        def halved(self) -> None:
+            step(self)
+            if self.quirk == "decorator":
+                self.param_groups[0]["params"][0].data.mul_(0.5)
+
+        return halved
+
+    @halving
+    @torch.no_grad()
+    def step(self) -> None:
+        self.steps += self.quirk == "counter"
+        for parameter in self.param_groups[0]["params"]:
+            state = self.state[parameter]
+            state["m"] = state["m"].add_(parameter.grad) if state else parameter.grad.clone()
+            state["m"].mul_(self.param_groups[0]["betas"][0])
+            parameter.add_(state["m"], alpha=-0.1 / (1 + self.steps))
+
+
+@pytest.mark.parametrize("quirk", ["decorator", "counter", "rewinds", "betas"])
+def test_the_updates_graph_leaves_out_nothing_that_a_step_does_or_reads(quirk: str):
+    def weights(*, is_graphed: bool) -> torch.Tensor:
+        weight = torch.nn.Parameter(torch.ones(4, device="cuda"))
+        weight.grad, replaced = torch.empty_like(weight), []
+        optimizer = Momentum([weight], quirk)
+        graphs, group = StepGraphs(optimizer, weight.device), optimizer.param_groups[0]
+        for number in range(8):
+            weight.grad.fill_(1 + number)
+            if quirk == "rewinds" and number < 4:  # To before the first gradient.
+                optimizer.state.clear()
+            elif quirk == "betas" and number == 4:
+                replaced += group["betas"]
+                group["betas"] = (replaced[0] + 2e-5,)
+            (graphs if is_graphed else optimizer).step()
+        return weight.detach().cpu()
+
+    assert weights(is_graphed=True).equal(weights(is_graphed=False))
+
+
+def test_an_optimizer_whose_step_the_script_has_wrapped_gets_no_graph():
+    optimizer, _ = graphs_script.new_optimizer(graphs_script.new_model())
+    optimizer.step = wraps(usual := optimizer.step)(lambda: usual())
+    with pytest.raises(BadInputError, match="without a wrapper"):
+        graphs_for([optimizer], torch.device("cuda"))

@@ -326,6 +326,13 @@ def non_persistent_buffers(module: nn.Module) -> set[str]:
     return module._non_persistent_buffers_set
 
 
+def has_class_step(optimizer: Optimizer) -> bool:
+    """Whether nothing but a scheduler has replaced this optimizer's `step`."""
+    own = vars(optimizer).get("step")
+    is_schedulers = hasattr(own, "_wrapped_by_lr_sched")
+    return own is None or (is_schedulers and own.__wrapped__ is type(optimizer).step)
+
+
 def note_step(optimizer: Optimizer) -> None:
     """Otherwise a scheduler warns that it is stepped before its optimizer."""
     vars(optimizer)["_opt_called"] = True

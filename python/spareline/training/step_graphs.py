@@ -5,15 +5,15 @@ A resync gives the state other memory, and successive steps may have their sums 
 So each graph is kept under a description of those inputs, and is replayed only if that still holds:
 
     inputs seen for the first time  ─► the step runs without a graph, and makes any state it lacks
-    inputs seen before              ─► capture and replay
+    inputs that a step has left so  ─► capture and replay
     inputs of a graph               ─► replay
 
 All three launch the same kernels, so hosts that capture in different steps get the same bits.
+A step that changes the description does something in Python, and so is never captured.
 """
 
-import inspect
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import torch
@@ -24,6 +24,7 @@ from spareline.encoding.tensors import memory_places
 from spareline.errors import refusal
 from spareline.layout import local_pieces
 from spareline.pytorch import torch_compat
+from spareline.state.optimizers import tensors_in
 from spareline.training.graphed_update import inputs_of
 
 #: How many descriptions are kept, with a graph or without.
@@ -44,17 +45,18 @@ class StepGraphs:
         self._misses = 0
 
     def step(self) -> None:
-        self._with_hooks(self._optimizer)
         torch_compat.note_step(self._optimizer)
+        self._with_hooks(self._optimizer)
 
     @torch.no_grad()
     def _step(self, optimizer: Optimizer) -> None:
         inputs = _describe(optimizer)
         place = next((at for at, (it, _) in enumerate(self._seen) if it == inputs), None)
         if place is None:
-            self._seen = [*self._seen, (inputs, None)][-_KEPT:]
-            self._note_miss()
-            return self._launch()
+            self._launch()
+            if _describe(optimizer) == inputs:
+                self._seen = [*self._seen, (inputs, None)][-_KEPT:]
+            return self._note_miss()
         graph, self._misses = self._seen.pop(place)[1] or self._capture(), 0
         self._seen.append((inputs, graph))
         graph.replay()
@@ -63,7 +65,10 @@ class StepGraphs:
         torch.autograd.graph.increment_version([*weights, *local_pieces(weights)])
 
     def _launch(self) -> None:
-        inspect.unwrap(type(self._optimizer).step)(self._optimizer)
+        step: Any = type(self._optimizer).step
+        while getattr(step, "__code__", None) is self._with_hooks.__code__:
+            step = step.__wrapped__
+        step(self._optimizer)
 
     def _capture(self) -> torch.cuda.CUDAGraph:
         """`torch.cuda.graph` would also wait for the GPU, and empty the allocator's cache."""
@@ -104,16 +109,29 @@ def _is_capturable(optimizer: Any) -> bool:
     """Transformer Engine and Apex keep that flag outside the groups."""
     default = getattr(optimizer, "capturable", False)
     says_so = all(group.get("capturable", default) for group in optimizer.param_groups)
-    return says_so and torch_compat.takes_step_hooks(optimizer)
+    is_plain = torch_compat.takes_step_hooks(optimizer) and torch_compat.has_class_step(optimizer)
+    return says_so and is_plain
 
 
 def _describe(optimizer: Optimizer) -> object:
-    inputs = inputs_of(optimizer)
+    own = {k: it for k, it in vars(optimizer).items() if isinstance(it, int | float | str | Tensor)}
+    inputs = dict(
+        leaf for it in (*inputs_of(optimizer).items(), *own.items()) for leaf in _leaves(*it)
+    )
     # The value of a tensor on the CPU is built in, as a number is.
     tensors = {k: it for k, it in inputs.items() if isinstance(it, Tensor) and not it.is_cpu}
     values = {k: _value_of(it) for k, it in inputs.items() if k not in tensors}
     weights = [it for group in optimizer.param_groups for it in group["params"]]
     return values, list(tensors), memory_places(local_pieces([*weights, *tensors.values()]))
+
+
+def _leaves(key: object, value: Any) -> Iterator[tuple[object, object]]:
+    """`betas` may be a pair of tensors."""
+    if isinstance(value, Tensor) or next(tensors_in(value), None) is None:
+        yield key, value
+    else:
+        for place, it in value.items() if isinstance(value, dict) else enumerate(value):
+            yield from _leaves((key, place), it)
 
 
 def _value_of(setting: object) -> str:
