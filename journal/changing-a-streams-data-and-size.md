@@ -22,13 +22,16 @@ Shifting each source by a stored offset would make a state that plain torchtitan
 
 A user who edits a weight and resumes with `--new-settings` was still refused, and the advice for map-style sources came too late for a run that had begun.
 The first option above had failed because the new script cannot build the old loader. For weights alone it can: they are numbers, and the log has every version of the settings.
-So torchtitan's adapter makes a phase of each version. It begins at the run's first batch plus the version's last step, which no group can have passed.
+So torchtitan's adapter makes a phase of each version. It begins at a batch that the log notes with the version, and that no group has passed.
+At first that was the version's last step. But a skipped batch takes a group beyond it, and the phase then began among batches that had been trained on.
 
 | How each source keeps its place | Verdict |
 |---|---|
 | Load Grain's one index, as plain torchtitan does | 27 of the next 103 documents had been trained on. |
 | An iterator of our own, which switches when it loads a state of other weights | A packer's state is from before its last row, which it reads again. That row would be packed from other documents, so up to a row for each shard would be lost. Not built. |
 | Stretches of indices, each with weights and a shift for each source, in the loader's state | Chosen. The loader loads the old state, which shows how far the packer has read, and a new stretch begins there. 0 of the next 57 documents had been trained on. |
+
+The first-fit packer reads its open bins again only when it is asked for a row, so new weights packed them from other documents, and some were repeated. The loader now fills them before a stretch begins.
 
 Plain torchtitan has no place for the shifts. So the converter counts the documents that would repeat, and writes the checkpoint only if the user accepts that number, as for Megatron.
 A phase in the script still does what plain torchtitan does, because existing runs must keep their samples.

@@ -238,6 +238,7 @@ class Task:
         seed: int
         origin: Origin | None
         earlier_settings: list[tuple[int, list[tuple[str, str]]]]
+        first_batches_of_settings: list[int]
         load_batch_s: float
         user_code_s: float
         notice_s: float

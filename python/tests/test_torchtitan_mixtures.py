@@ -85,18 +85,37 @@ def test_no_source_repeats_a_document_or_passes_over_one(config):
     assert repeats_in_plain(state) > 0 and ours != theirs
 
 
+@pytest.mark.parametrize("rows", [2, 5])
+def test_the_open_bins_of_a_first_fit_packer_keep_their_documents(config, rows: int):
+    config = replace(config, dataset=data.FirstFitPackingConfig(dataset=config.dataset.dataset))
+    stream = GroupLoaders.around(config).build(dp_rank=0, dp_world_size=1, **ARGUMENTS).stream(None)
+    batches, state = [], None
+    # The packer has eight bins, so the second change comes while they are open, or right after.
+    for weights, count in ("[[0.8, 0.2]]", 11), ("[[0.01, 0.99]]", rows), ("[[0.5, 0.5]]", 11):
+        more, state = read(stream.mixtures.build(weights, StreamShard(0, 1, 0, 0)), count, state)
+        batches += more
+    text = bytes(it for batch in batches for it in batch).decode()
+    for name in "ab":
+        numbers = sorted(map(int, re.findall(rf"<{name}(\d+)>", text)))
+        assert numbers == list(range(len(numbers))) and len(numbers) > 60
+
+
 def test_the_log_gives_the_earlier_weights_and_what_cannot_follow_is_refused(config, monkeypatch):
-    def logged(*earlier: tuple[int, str | None], first_phase: int | None = None) -> dict:
+    def logged(*earlier: tuple[int, str | None], first_phase: int | None = None, skips=0) -> dict:
         versions = [(last, [(MIXTURE, it)] if it else []) for last, it in earlier]
         slot = SimpleNamespace(origin=None, earlier_settings=versions)
+        slot.first_batches_of_settings = [0, *(last + skips for last, _ in earlier)]
         monkeypatch.setattr(replica_group, "_current", SimpleNamespace(slot=slot))
         return logged_mixtures(config, 100, first_phase)
 
     own, other = "[[0.8, 0.2]]", "[[1.0, 1.0]]"
     assert logged() == logged((5, None)) == logged((5, own), first_phase=0) == {0: own}
     assert logged((3, None), (5, other), (9, other), first_phase=110) == {0: other, 9: own}
+    assert logged((9, other), skips=2) == {0: other, 11: own}
     with pytest.raises(BadInputError, match="has taken over from that loader"):
         logged((9, other), first_phase=109)
+    with pytest.raises(BadInputError, match="positive and finite"):
+        logged_mixtures(with_weights(config, "[[1.0, 0.0]]"), 100, None)
     with pytest.raises(BadInputError, match="has other sources"):
         with_weights(config, "[[1.0, 1.0, 1.0]]")
 
@@ -121,15 +140,19 @@ def test_new_weights_hold_through_a_kill_a_blackout_and_a_run_from_the_store(clu
     cluster.train(groups=GROUPS, steps=2)
     cluster.stop()
     first = len(cluster.log())
+    recipe = titan_script.recipe(cluster.out, "llama", "none", [])
+    recipe = replace(recipe, dataloader=mixing_documents(recipe.dataloader, 0.3))
+    store, export = cluster.dir / "store", cluster.out / "before.safetensors"
+    cluster.command("checkpoint", "export", export, "--optimizer", "--store", store)
+    with pytest.raises(BadInputError, match="would repeat"):
+        write_checkpoint(recipe, export, cluster.out / "back")
     launch(0.3, "--new-settings")
     cluster.train(groups=GROUPS, steps=3)
     cluster.black_out()
     launch(0.3)
     second = kill_and_stop()
 
-    recipe = titan_script.recipe(cluster.out, "llama", "none", [])
-    recipe = replace(recipe, dataloader=mixing_documents(recipe.dataloader, 0.3))
-    store, export = cluster.dir / "store", cluster.out / "all.safetensors"
+    export = cluster.out / "all.safetensors"
     cluster.command("checkpoint", "export", export, "--optimizer", "--store", store)
     with pytest.raises(BadInputError, match="would repeat") as refused:
         write_checkpoint(recipe, export, cluster.out / "back")

@@ -190,6 +190,9 @@ impl Settings {
 pub struct SettingsVersion {
     /// The last step that was committed before this version.
     pub after: Step,
+    /// No group's stream had come to this batch by then. Skipped batches make it more than `after`.
+    #[serde(default)]
+    pub first_batch: u64,
     /// Each distinct set of settings, with the ranks that have it.
     pub by_rank: Vec<(Vec<Rank>, Settings)>,
 }
@@ -215,7 +218,7 @@ impl SettingsVersion {
                 Settings { values, sum_bytes: self.sum_bytes_max(), ..Settings::default() },
             )
         });
-        Self { after: self.after, by_rank: Vec::from_iter(by_rank) }
+        Self { by_rank: Vec::from_iter(by_rank), ..*self }
     }
 
     /// The settings of a rank, once one of its hosts has reported them.

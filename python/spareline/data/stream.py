@@ -67,7 +67,7 @@ class OpenLoader(NamedTuple):
 class Mixtures(NamedTuple):
     """For a trainer whose mixture is one of the run's settings, which a resume can change."""
 
-    #: Each value that the setting has had, by the number of the run's steps before it.
+    #: Each value that the setting has had, by the number of the run's batches before it.
     values: Mapping[int, str]
     build: Callable[[str, StreamShard], Iterable[Any]]
 
@@ -167,10 +167,7 @@ class Stream:
         return _numbered(self._own_phases)
 
     def begun_at(self, first_batch: int) -> "Stream":
-        """With a phase for each of the `mixtures`, in a run whose groups begin up to that batch.
-
-        A step takes at most one batch of a group, so no group has come to a phase before its step.
-        """
+        """With a phase for each of the `mixtures`, in a run whose groups begin up to that batch."""
         if self.mixtures is None:
             return self
         stream, (values, build) = copy.copy(self), self.mixtures

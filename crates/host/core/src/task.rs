@@ -25,6 +25,8 @@ pub enum Task {
         slot: Slot,
         spec: Box<RunSpec>,
         earlier_settings: Vec<(Step, Settings)>,
+        /// For each of those and for the trainer's own, a batch that no group had come to before.
+        first_batches_of_settings: Vec<u64>,
         /// Those that the run has. `None` if it has yet to record its settings.
         optional_settings: Option<Vec<String>>,
         has_distinct_seeds: bool,

@@ -18,7 +18,7 @@ fn piece(protocol::Piece { part, from, to, of }: protocol::Piece) -> Piece {
 #[pyclass(frozen, module = "spareline._native")]
 pub enum Task {
     /// `groups` is the number that the run began with, which decides the layout of the data.
-    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0, first_batch_size = None, is_balanced = false, optional_settings = None, start_step = None, notice_s = 30.0, is_constant = false))]
+    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0, is_ordered = true, has_distinct_seeds = true, user_code_s = 1800.0, first_batch_size = None, is_balanced = false, optional_settings = None, start_step = None, notice_s = 30.0, is_constant = false, first_batches_of_settings = vec![0]))]
     Prepare {
         rank: u32,
         ranks: u32,
@@ -40,6 +40,7 @@ pub enum Task {
         start_step: Option<u64>,
         notice_s: f64,
         is_constant: bool,
+        first_batches_of_settings: Vec<u64>,
     },
     Seed {},
     Install {
@@ -340,11 +341,13 @@ impl Task {
                 slot,
                 spec,
                 earlier_settings,
+                first_batches_of_settings,
                 has_distinct_seeds,
                 first_batch_size,
                 optional_settings,
                 start_step,
             } => Self::Prepare {
+                first_batches_of_settings,
                 start_step,
                 optional_settings,
                 has_distinct_seeds,

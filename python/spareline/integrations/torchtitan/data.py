@@ -71,6 +71,12 @@ class GroupLoaders(Configurable):  # type: ignore[misc]
             stream.mixtures = Mixtures(mixtures or {0: json.dumps(weights)}, self._open_mixture)
         return stream
 
+    def taking_over(self, state: dict[str, Any], shard: StreamShard) -> dict[str, Any]:
+        """The state of a loader with the recipe's weights that goes on from this one."""
+        with closing(self._open(self._config, shard, takes_over=True)) as loader:
+            loader.load_state_dict(state)
+            return dict(loader.state_dict())
+
     def take_loading_times(self) -> list[float]:
         """The seconds that each microbatch has taken since the last call."""
         times = self._loading_s.copy()

@@ -4,6 +4,7 @@ The log has the weights of every step, so any host can build the loader of an ea
 """
 
 import json
+import math
 from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
@@ -19,13 +20,15 @@ _PACKERS = data.ConcatThenSplitPackingConfig, data.FirstFitPackingConfig
 _ADD_A_PHASE = "set it as it was, and add an entry with the new loader to data_phases"
 
 
-def changing_mixes(loader: Any, change: Callable[[Any], Any]) -> Any:
+def changing_mixes(
+    loader: Any, change: Callable[[Any], Any], of_packer: Callable[[Any], Any] = lambda it: it
+) -> Any:
     """A copy of the loader's config, with a change to each mixture that is read in order."""
 
     def visit(holder: Any) -> Any:
         dataset = holder.dataset
         if type(dataset) in _PACKERS:
-            dataset = visit(dataset)
+            dataset = of_packer(visit(dataset))
         elif type(dataset) is data.DatasetMixConfig:
             parts = (visit(it) if type(it.dataset) in _PACKERS else it for it in dataset.datasets)
             dataset = change(replace(dataset, datasets=tuple(parts)))
@@ -63,7 +66,7 @@ def with_weights(loader: Any, text: str) -> Any:
 
 
 def logged_mixtures(loader: Any, start_step: int, first_phase: int | None) -> dict[int, str]:
-    """Each value that the setting has had, by the number of the run's steps before it.
+    """Each value that the setting has had, by the number of the run's batches before it.
 
     `first_phase` is the first batch that comes from another loader.
     """
@@ -71,19 +74,24 @@ def logged_mixtures(loader: Any, start_step: int, first_phase: int | None) -> di
     assert group is not None
     if not (own := weights_of(loader)):
         return {}
+    if not all(0 < it < math.inf for mix in own for it in mix):
+        raise refusal(
+            f"the recipe's mixture has the weights {own}",
+            "make each positive and finite; to leave a source out, give it a tiny weight",
+        )
     origin, earlier = group.slot.origin, group.slot.earlier_settings
     start_step = start_step if origin is None or origin.takes == "weights" else origin.updates
     texts = [*(dict(values).get(MIXTURE) for _, values in earlier), json.dumps(own)]
     mixtures: dict[int, str] = {}
-    for steps, text in zip([0, *(last for last, _ in earlier)], texts, strict=True):
+    for batches, text in zip(group.slot.first_batches_of_settings, texts, strict=True):
         # An earlier release has not logged it, and could not change it either.
         if text is None or text == next(reversed(mixtures.values()), None):
             continue
-        if mixtures and first_phase is not None and start_step + steps >= first_phase:
+        if mixtures and first_phase is not None and start_step + batches >= first_phase:
             raise refusal(
                 "the weights of the recipe's dataloader have changed, but one of its data_phases "
                 "has taken over from that loader",
                 _ADD_A_PHASE,
             )
-        mixtures[max(steps, 1) if mixtures else 0] = text
+        mixtures[max(batches, 1) if mixtures else 0] = text
     return mixtures

@@ -164,5 +164,10 @@ def _states_of_rank(shard: int) -> list[dict[str, Any]]:
             "use the run's recipe, with its data",
         )
     batch = source.next_of(BatchId(0, 0, rank, 1, ranks, data.seed), deal, group, used[group])
+    number = batch.batch + (0 if batch.in_stream else points.first_batch(group))
     with closing(source):
-        return [each.state() for each in source.readers_at(batch)]
+        readers = source.readers_at(batch)
+        if stream.mixtures is None or stream.own_phases.at(number) > 1:
+            return [each.state() for each in readers]
+        # torchtitan goes on with the recipe's weights, to which this shard may not have come yet.
+        return [loaders.taking_over(each.state(), each.shard) for each in readers]

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 import grain.python as grain
 from grain._src.python.dataset.transformations.mix import SelectionWithProportionsMap
+from torchtitan.components.data import FirstFitPackingConfig
 
 from spareline.integrations.torchtitan.mixtures import changing_mixes
 
@@ -45,6 +46,7 @@ class _Selection(grain.DatasetSelectionMap):  # type: ignore[misc]
 
     def take_over_at(self, index: int) -> None:
         last, theirs = self._maps[-1]
+        index = max(index, last.first)  # A packer may have put back the document before that.
         ours = SelectionWithProportionsMap(self._sources, self._weights)
         places = zip(last.shifts, _counts(theirs, index), _counts(ours, index), strict=True)
         shifts = [shift + had - would_have for shift, had, would_have in places]
@@ -69,14 +71,34 @@ def _counts(plain: Any, index: int) -> Iterator[int]:
         index = of_rest
 
 
-class _Mixture(grain.IterDataset):  # type: ignore[misc]
-    def __init__(self, selection: _Selection, dataset: Any) -> None:
-        super().__init__(dataset)
-        self.selection = selection
-
+class _Watched(grain.IterDataset):  # type: ignore[misc]
     def __iter__(self) -> Any:
         self._iterator = iter(self._parent)
         return self._iterator
+
+
+class _Bins(_Watched):
+    """Their state is the place before all of them, and how many have been given out."""
+
+    def fill_open_ones(self) -> None:
+        if self._iterator.get_state()["next_row"]:
+            next(self._iterator, None)
+
+
+@dataclass(frozen=True)
+class _BinsConfig:
+    plain: Any
+    built: list[_Bins]
+
+    def build(self, **arguments: Any) -> _Bins:
+        self.built.append(bins := _Bins(self.plain.build(**arguments)))
+        return bins
+
+
+class _Mixture(_Watched):
+    def __init__(self, selection: _Selection, dataset: Any) -> None:
+        super().__init__(dataset)
+        self.selection = selection
 
     @property
     def next_index(self) -> int:
@@ -103,7 +125,13 @@ class PlaceKeepingLoader:
 
     def __init__(self, config: Any, arguments: Mapping[str, Any], *, takes_over: bool) -> None:
         self._mixtures: list[_Mixture] = []
-        config = changing_mixes(config, lambda it: _MixtureConfig(it, self._mixtures))
+        #: The inner ones come first.
+        self._bins: list[_Bins] = []
+        config = changing_mixes(
+            config,
+            lambda it: _MixtureConfig(it, self._mixtures),
+            lambda it: _BinsConfig(it, self._bins) if type(it) is FirstFitPackingConfig else it,
+        )
         self._loader, self._takes_over = config.build(**arguments), takes_over
         self.close = self._loader.close
 
@@ -124,7 +152,9 @@ class PlaceKeepingLoader:
             mixture.selection.follow([] if is_other and not self._takes_over else stretches)
             changed += [mixture] * (is_other and self._takes_over)
         self._loader.load_state_dict(plain_state(state))
-        # A packer has now read its last row again, so only from here on are the indices unused.
+        for bins in reversed(self._bins) if changed else ():
+            bins.fill_open_ones()
+        # Each packer has now read its open rows again, so only from here on are the indices unused.
         for mixture in changed:
             mixture.selection.take_over_at(mixture.next_index)
         if changed:  # This drops what has been read ahead.

@@ -281,7 +281,10 @@ impl RunState {
         let used = self.plan.settings.iter().filter(|it| it.after < after).count();
         let version = used.max(usize::from(self.committed() > Step(0)));
         self.plan.settings.truncate(version);
-        self.plan.settings.push(SettingsVersion { after, by_rank: Vec::new() });
+        // A rollback takes batches back, but the versions must stay in order.
+        let earlier = self.plan.settings.last().map_or(0, |it| it.first_batch);
+        let first_batch = self.furthest_batch_of_stream().max(self.committed().0).max(earlier);
+        self.plan.settings.push(SettingsVersion { after, first_batch, by_rank: Vec::new() });
         let event = PlanEvent { step: after.next(), kind: PlanEventKind::SettingsVersion(version) };
         let is_replaced = |it: &PlanEvent| matches!(it.kind, PlanEventKind::SettingsVersion(other) if other >= version);
         self.plan.events.retain(|it| *it == event || !is_replaced(it));

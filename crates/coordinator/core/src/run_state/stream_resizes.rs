@@ -25,6 +25,15 @@ impl RunState {
         if self.reads_a_stream() { self.plan.resizes.history(step) } else { Vec::new() }
     }
 
+    /// The highest number that any group's reader has for its next batch. At each resize, all count on
+    /// from the furthest.
+    pub(super) fn furthest_batch_of_stream(&self) -> u64 {
+        let reached = self.batches_after(self.committed());
+        let used = self.plan.resizes.used(self.committed().next(), &reached);
+        let deals = if used.is_empty() { vec![reached] } else { used };
+        deals.iter().filter_map(|it| it.iter().max()).sum()
+    }
+
     pub(super) fn check_stream_resize(&self, groups: u32) -> Result<(), Refusal> {
         if !self.reads_a_stream() || groups == self.spec.groups {
             return Ok(());

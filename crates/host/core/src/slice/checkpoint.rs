@@ -186,7 +186,7 @@ mod tests {
     #[test]
     fn four_gradients_of_shards_wait_for_a_trainer_that_warms_up() {
         let by_rank = vec![(Vec::new(), Settings { sum_bytes: 5, ..Settings::default() })];
-        let version = SettingsVersion { after: Step(0), by_rank }.outline();
+        let version = SettingsVersion { after: Step(0), first_batch: 0, by_rank }.outline();
         let mut view = ClusterView::new(peer(0), None);
         view.join(RunId(1), Box::new(spec()), vec![version], &mut Vec::new());
         let source = |index| {

@@ -29,6 +29,7 @@ impl Slice {
                 slot,
                 spec: Box::new(spec.clone()),
                 earlier_settings: view.earlier_settings(slot.rank),
+                first_batches_of_settings: view.first_batches_of_settings(),
                 optional_settings: view.optional_settings(),
                 has_distinct_seeds: view.has_distinct_seeds,
                 start_step: view.start_step,

@@ -65,6 +65,28 @@ fn a_skip_after_a_resize_names_the_batch_as_the_script_does() {
 }
 
 #[test]
+fn new_settings_begin_beyond_the_batches_that_skips_have_led_to() {
+    let mut run_state = training();
+    let skip_and_step = |run_state: &mut RunState, group| {
+        let (generation, membership) = (run_state.generation(), Membership::of(run_state));
+        let review = Review::Skip(vec![(GroupId(group), SkipReason::NotFinite)]);
+        append(run_state, Entry::Review { generation, review, membership });
+        step(run_state, 0);
+    };
+    let first_batch = |mut run_state: RunState| {
+        reconfigure(&mut run_state, &[]);
+        append(&mut run_state, Entry::Plan(PlanChange::NewSettings));
+        run_state.settings_versions()[1].first_batch
+    };
+    skip_and_step(&mut run_state, 1);
+    assert_eq!(first_batch(run_state.clone()), 2);
+    append(&mut run_state, Entry::Plan(PlanChange::Resize(4)));
+    step(&mut run_state, 0);
+    skip_and_step(&mut run_state, 0);
+    assert_eq!((run_state.committed(), first_batch(run_state)), (Step(3), 5));
+}
+
+#[test]
 fn a_resize_waits_for_a_commit_that_skips_no_batch() {
     let mut run_state = with_deferred_skip();
     step(&mut run_state, 0);
