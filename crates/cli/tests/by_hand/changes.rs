@@ -63,6 +63,22 @@ fn a_run_that_was_rewound_and_resized_equals_the_replay_of_its_log() {
 }
 
 #[test]
+fn a_default_min_groups_that_follows_a_resize_is_no_other_configuration() {
+    let mut cluster = Cluster::new();
+    let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    fs::write(cluster.path("run.toml"), config.replace("min_groups = 2\n", "")).unwrap();
+    cluster.start(&["c0", "c1", "c2", "h0", "h1", "h2"]);
+    cluster.run("init");
+    for (groups, min_groups) in [(1, 1), (3, 2)] {
+        cluster.until_whole();
+        cluster.run(&format!("resize --groups {groups} --wait"));
+        let status = cluster.until("it follows", |it| it.current && it.min_groups == min_groups);
+        assert!(!status.warnings.concat().contains("another [run] table"), "{:?}", status.warnings);
+    }
+    cluster.audit();
+}
+
+#[test]
 fn a_coordinator_that_was_replaced_after_a_resize_can_restart() {
     let mut cluster = Cluster::new();
     cluster.start(&["c0", "c1", "c2", "h0", "h1", "h2", "h3"]);

@@ -345,6 +345,9 @@ impl StatusBuilder<'_> {
         if self.spec.reduction == Reduction::Auto {
             logged.reduction = Reduction::Auto;
         }
+        if logged.is_min_groups_default {
+            logged.min_groups = self.spec.min_groups;
+        }
         logged.origin.take_if(|_| self.spec.origin.is_none());
         if *self.spec != logged {
             let me = &status.coordinator;
