@@ -65,7 +65,7 @@ Real PyTorch on CPUs, with passes that sleep, in a development build. Each figur
 ## The price of a first swap
 
 A swap in a sharded group lost 2.2 to 2.4 s where the leader expected 1 s. We had suspected the copy of the state. Samples of the spare's stack showed the group's warm-up pass instead, which runs after the hand-over while all other groups wait.
-That pass is now in the price. With long passes the wait would also cost more than an eviction, and the detector would give the spare up as late. So the group then sits the pass out, at the cost of a second change. That holds for a drain too.
+That pass is now in the price. With long passes the wait would also cost more than an eviction, and the detector would give the spare up as late. So the group then sits the pass out, at the cost of a second change. At first that held for a drain too. But a drain must keep its group in the step, and 11 of 150 simulator seeds with meetings of over 1.6 s broke that rule. So drains wait again.
 
 | FSDP2 on CPUs, one run each | Price | Lost |
 |---|--:|--:|

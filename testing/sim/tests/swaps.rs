@@ -328,3 +328,16 @@ fn no_step_waits_for_a_warm_up_that_takes_longer_than_a_late_group_may() {
     assert_ne!(holder(&world, "g1r1"), slow);
     assert_eq!(world.run_state().unwrap().contributors().len(), 4);
 }
+
+#[test]
+fn a_drain_keeps_its_group_in_every_step_although_the_meeting_is_long() {
+    let mut world = with_meetings(ms(2500));
+    let drained = holder(&world, "g2r1");
+    world.inflict(Fault::Drain(drained), Duration::ZERO);
+    for _ in 0..8 {
+        let step = world.committed();
+        assert_eq!(world.run_until(ms(5000), |it| it.committed() > step), Ok(true));
+        assert_eq!(world.run_state().unwrap().contributors().len(), 4);
+    }
+    assert_ne!(holder(&world, "g2r1"), drained);
+}

@@ -239,10 +239,12 @@ fn unreplaced(view: View) -> impl Iterator<Item = GroupId> {
     slots.filter(|slot| !assignments.replacements().contains_key(slot)).map(|slot| slot.group)
 }
 
-/// Takes out a group that changes a host, if all would wait too long for its ranks to warm up together.
+/// Takes out a group that swaps a slow host, if all would wait too long for its ranks to warm up together.
+/// A planned move, such as a drain, keeps its group in the step.
 fn release_for_long_meetings(view: View, membership: &mut Membership) {
-    let holders =
-        membership.moves.iter().filter_map(|to| view.run_state.assignments().holder(to.slot));
+    let is_blamed = |&host: &_| membership.faults.iter().any(|it| it.host == host);
+    let holder = |slot| view.run_state.assignments().holder(slot).filter(is_blamed);
+    let holders = membership.moves.iter().filter_map(|to| holder(to.slot));
     for group in holders.filter(|&it| !view.can_meet_in_step(it)).filter_map(|it| view.group(it)) {
         if membership.participants.len() > view.quorum() {
             membership.participants.remove(group);
