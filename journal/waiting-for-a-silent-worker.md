@@ -105,6 +105,9 @@ The leader now evicts such a group in time for those, though never within 12.5 s
 The last row cannot reach 30 s by any deadline. The group is evicted the moment that the next one has its gradient. That one then needs a pass to get to the work, and another for the gradient that it has dropped.
 Keeping the gradient would take a second gradient's memory. `run.on_takeover` saves the first of the two passes.
 
+That clock at first evicted two kinds of healthy main groups in the simulator, both sharded and with passes of 7 s. One had an update of 15 s, like all others: waiting deputies have not reported how long theirs took.
+The other left a declared block after 16 s of silence, and was evicted in the logging that followed. The clock now starts when a deputy has got through its update, and leaves 2.5 s after declared code.
+
 ## What stands in the way
 
 - Where stalls last about as long as an eviction, the run is up to 3% slower than with no evictions. An eviction that comes at the end of a wait has paid twice, and only hindsight avoids that.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Cause, Change};
-use spareline_protocol::Step;
+use spareline_protocol::{Step, StepPhase};
 use spareline_sim::{Disk, Fault, Script, Shape, World};
 
 use crate::staging::{FOR_GOOD, at_step, holder};
@@ -30,15 +30,19 @@ fn causes(world: &mut World, steps: u64) -> Vec<Cause> {
     world.take_changes().into_iter().filter_map(cause).collect()
 }
 
-/// The same after stalls from which the leader has learnt to wait for 3 s.
-fn stalling_cluster(ranks: u32) -> World {
-    let mut world = cluster(ranks);
-    for slot in ["g5r0", "g6r0"] {
-        world.inflict(Fault::Pause(holder(&world, slot)), ms(2000));
+/// Teaches the leader to wait for a silent host, for half as long again as these two stalls.
+fn after_stalls(mut world: World, lasting: Duration) -> World {
+    let groups = world.run_state().unwrap().participants().len();
+    for group in [groups - 3, groups - 2] {
+        world.inflict(Fault::Pause(holder(&world, &format!("g{group}r0"))), lasting);
         causes(&mut world, 10);
     }
-    assert_eq!(world.run_state().unwrap().participants().len(), 8);
+    assert_eq!(world.run_state().unwrap().participants().len(), groups);
     world
+}
+
+fn stalling_cluster(ranks: u32) -> World {
+    after_stalls(cluster(ranks), ms(2000))
 }
 
 fn is_evicted_within(world: &mut World, time: Duration) -> bool {
@@ -71,7 +75,7 @@ fn an_eviction_ends_the_wait_for_other_silent_hosts() {
     let mut world = stalling_cluster(1);
     for slot in ["g1r0", "g2r0"] {
         world.inflict(Fault::Pause(holder(&world, slot)), FOR_GOOD);
-        assert_eq!(world.run_for(ms(1000)), Ok(()));
+        assert!(!is_evicted_within(&mut world, ms(1000)));
     }
     assert!(is_evicted_within(&mut world, ms(3000)));
     assert_eq!(world.run_for(ms(200)), Ok(()));
@@ -165,6 +169,36 @@ fn a_main_group_that_hangs_after_its_step_leaves_the_time_for_the_passes_that_fo
     }
 }
 
+/// Sharded groups just before a step with work in `on_step`. A hang there is evicted after 12.5 s.
+fn before_a_hook(is_declared: bool, rest_of_hook: Duration) -> World {
+    let mut shape = Shape { own_exchange: true, rest_of_hook, ..Shape::plain(3, 2) };
+    (shape.compute_time, shape.spec.timeouts.reduce) = (ms(7000), ms(15_000));
+    (shape.spec.min_groups, shape.spec.checks.sample_share) = (2, 0.0);
+    let (has_barrier, is_in_hook, follow_up_time) = (false, true, ms(100));
+    shape.script = Some(Script { every: 6, follow_up_time, is_declared, has_barrier, is_in_hook });
+    at_step(shape, 0, 5)
+}
+
+#[test]
+fn a_main_group_may_log_after_declared_code_that_was_long_silent() {
+    let mut world = before_a_hook(true, ms(17_000));
+    assert_eq!(world.run_until(FOR_GOOD, |it| !it.hooks(Step(6)).0.is_empty()), Ok(true));
+    world.inflict(Fault::Hang { node: holder(&world, "g0r0"), is_deaf: true }, ms(16_000));
+    assert_eq!(world.run_until(ms(20_000), |it| it.hooks(Step(6)).1), Ok(true));
+    assert_eq!(world.run_state().unwrap().participants().len(), 3);
+}
+
+/// Such an update may be compiling, and the deputies' has not ended when they begin to wait.
+#[test]
+fn a_long_update_of_all_groups_is_no_hang_of_the_main_one() {
+    let mut world = before_a_hook(false, ms(1000));
+    assert_eq!(world.run_for(ms(1000)), Ok(()));
+    for node in Vec::from_iter(world.host_nodes()) {
+        world.delay(node, StepPhase::Update, |step| ms(15_000) * u32::from(step == 7));
+    }
+    assert_eq!(causes(&mut world, 2), []);
+}
+
 #[test]
 fn a_stall_before_a_hang_leaves_the_time_to_connect_again() {
     let mut world = with_long_steps(ms(9000));
@@ -177,11 +211,11 @@ fn a_stall_before_a_hang_leaves_the_time_to_connect_again() {
 
 #[test]
 fn a_new_leader_does_not_begin_the_wait_for_a_silent_host_anew() {
-    let mut world = with_long_steps(ms(1500));
+    let mut world = after_stalls(with_long_steps(ms(1500)), ms(4000));
     let step = world.committed();
     assert_eq!(world.run_for(ms(19_000)), Ok(()));
     world.inflict(Fault::Pause(holder(&world, "g1r0")), FOR_GOOD);
-    assert_eq!(world.run_for(ms(17_000)), Ok(()));
+    assert_eq!(world.run_until(ms(5000), |it| it.committed() > step), Ok(false));
     let node = world.leader().unwrap();
     world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
     assert_eq!(world.run_until(ms(14_000), |it| it.committed() > step), Ok(true));
@@ -192,7 +226,7 @@ fn a_new_leader_does_not_begin_the_wait_for_a_silent_host_anew() {
 fn a_preemption_does_not_wait_for_a_silent_host() {
     let mut shape = Shape { own_exchange: true, connect_time: ms(3000), ..Shape::plain(3, 1) };
     (shape.compute_time, shape.spec.store) = (ms(12_000), Some("store".into()));
-    let mut world = at_step(shape, 0, 6);
+    let mut world = after_stalls(at_step(shape, 0, 6), ms(4000));
     let silent = holder(&world, "g1r0");
     world.inflict(Fault::Pause(silent), FOR_GOOD);
     for node in world.host_nodes().filter(|&it| it != silent) {

@@ -10,13 +10,33 @@ use spareline_protocol::{
     DEPUTIES, FollowUp, GroupId, Hook, HookReport, HostId, HostPhase, Incarnation, NeedsGroup, Step,
 };
 
-use super::{Presence, View};
+use super::{Presence, View, context::Context};
 use crate::run_state::{Cause, Debt, Entry, Evidence, Role, Settlement, Unfinished};
 
 /// The work itself may be what ends its processes, and must not take every group in turn.
 const HANDOVERS_MAX: u32 = DEPUTIES;
 /// A host needs this long to see that undeclared code is at work, and to say so.
 const SIGN_OF_WORK_WAIT: Duration = Duration::from_millis(2500);
+/// What a script's logging may take after a read of `run.is_main`. Hosts report that as declared code.
+const LOGGING_MAX: Duration = Duration::from_secs(10);
+
+/// Keeps off the owner's clock what is no hang: an update that the deputies are still in too, and silence
+/// that must have been declared.
+pub(super) fn observe(cx: &mut Context) {
+    let view = cx.view();
+    let Some(debt) = view.run_state.debt().filter(|it| !it.is_lost) else { return };
+    let is_in = |group, phase| view.speakers(group).any(|it| view.activity(it).phase == phase);
+    let is_updating = |group| is_in(group, HostPhase::Update) && !is_held_up(view, group);
+    let participates = |&group: &GroupId| view.run_state.participants().contains(group);
+    let from = if view.run_state.deputies().filter(participates).all(is_updating) {
+        view.now
+    } else if is_in(debt.owner, HostPhase::UserCode) {
+        view.now.saturating_sub(LOGGING_MAX)
+    } else {
+        return;
+    };
+    cx.hosts.timing.follow_up_timed_from = cx.hosts.timing.follow_up_timed_from.max(from);
+}
 
 /// The entry that settles the debt, if one is due. It must be tried before the next commit.
 pub(super) fn decide(view: View) -> Option<Entry> {

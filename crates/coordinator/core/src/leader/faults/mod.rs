@@ -26,7 +26,7 @@ use self::{
     },
     stragglers::Stragglers,
 };
-use super::{View, context::Context, hosts::copies::Copies, notify, step_times::Delays};
+use super::{View, context::Context, hosts::copies::Copies, notify, owed, step_times::Delays};
 use crate::run_state::{Change, Entry, Membership, Settlement};
 
 #[derive(Default)]
@@ -159,6 +159,7 @@ pub(super) fn observe(cx: &mut Context) {
     if let Some(at) = progressed_at.max() {
         cx.hosts.timing.note_evaluation(cx.now, at);
     }
+    owed::observe(cx);
     // A wait for a disk or for a checker says nothing about exchanges.
     let view = cx.view();
     let is_checking = !cx.run_state.reviews().checks.is_empty()

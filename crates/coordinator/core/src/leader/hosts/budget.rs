@@ -104,7 +104,7 @@ impl View<'_> {
     pub(crate) fn last_start_of_passes(&self, count: u32, update: Duration) -> Now {
         let (timing, least) = (self.timing(), self.budget().unit * 5 / 2);
         let left = self.time_to_spare().saturating_sub(timing.step.get() * count.saturating_sub(1));
-        timing.script_progressed_at.max(timing.step_began_at + update) + left.max(least)
+        timing.follow_up_timed_from.max(timing.step_began_at + update) + left.max(least)
     }
 
     /// The same for a wait that began at this time, when the step may have been late already, also under an

@@ -78,8 +78,8 @@ pub(crate) struct TimingStats {
     pub redos: u32,
     /// For how long from that step's beginning the script's own code has made progress, in its first round.
     pub evaluation: Duration,
-    /// When the script's own code last made progress, in whichever round.
-    pub script_progressed_at: Now,
+    /// The earliest time from which a main group can be said to hang in the work after its step.
+    pub follow_up_timed_from: Now,
     /// How often groups were admitted in the middle of that step.
     pub admissions: u32,
     /// The groups that had the most work in the step whose commit was last proposed, and by how much that may differ.
@@ -154,7 +154,7 @@ impl TimingStats {
 
     /// Records progress of the script's own code. In a later round, that makes up for a failure.
     pub fn note_evaluation(&mut self, now: Now, progressed_at: Now) {
-        self.script_progressed_at = self.script_progressed_at.max(progressed_at);
+        self.follow_up_timed_from = self.follow_up_timed_from.max(progressed_at);
         if self.round_began_at == self.step_began_at {
             self.evaluation = self.evaluation.max(progressed_at.saturating_sub(self.step_began_at));
             if progressed_at > self.step_began_at {
