@@ -85,3 +85,12 @@ An outside checker had six excuses. It is no part of this repository, so the tab
 | A stall on bad batches | It had no limit. It now has eight passes and 30 s, as in the simulator. |
 | Two copies on one of two machines | Not allowed. |
 | An abandoned export from the store | Allowed only until `rewind --wait` has returned. The store cannot learn of a rewind at the instant of its commit. |
+
+## What a second reader found
+
+| Finding | Now |
+|---|---|
+| Each write that waited for a frozen disk held a descriptor, so `print` raised once the process had none left. | They share one, and at most 64 MiB wait for a file. |
+| `pin` had no time limit, and exited 0 if no host could read the only copy. | It has `--timeout-s`, and then reads the copy itself. |
+| Once a default `min_groups` had followed a resize, every coordinator warned of another configuration. | It is left out of that comparison. |
+| A script with the withdrawn recipe for a queue, whose rows go by `batch_id.group`, halts after a resize. Its rows were moved before. | It stays so, since a check may not change what a script computes. The error names the fix. |
