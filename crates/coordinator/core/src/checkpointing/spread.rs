@@ -1,12 +1,18 @@
 //! Chooses the hosts that keep the two copies of a shard.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use itertools::Itertools;
 use spareline_protocol::{HostId, Now, outermost_zone};
 
 use super::{ClusterView, HostView, inventories::Inventories, pace::SHARDS_MAX};
 use crate::run_state::{Site, Spread};
+
+/// A host may come back in another zone. To find one takes a look at all, so that is done only this often.
+const ZONES_KEPT_FOR: Duration = Duration::from_secs(1);
 
 /// The log's [`Spread`], made stricter by what only the leader knows: that a host is back, and
 /// which rank a spare is likely to get.
@@ -72,6 +78,7 @@ pub struct RoundRobin {
     queue: VecDeque<HostId>,
     /// The same hosts by zone. It is empty unless the run has several zones, and all in one site.
     pods: BTreeMap<String, VecDeque<HostId>>,
+    zones_checked_at: Now,
     /// When a search of all hosts last found none in another site. One such search a poll is enough.
     lacked_site_at: Option<Now>,
 }
@@ -92,6 +99,20 @@ impl RoundRobin {
             hosts_seen[machine] += 1;
         }
         self.queue.extend(by_lap.into_iter().flatten());
+        self.find_pods(cluster);
+    }
+
+    fn follow_moves(&mut self, now: Now, cluster: &ClusterView) {
+        if now >= self.zones_checked_at + ZONES_KEPT_FOR {
+            self.zones_checked_at = now;
+            let has_moved = |zone: &str, &host: &HostId| cluster.hosts.zone(host) != zone;
+            if self.pods.iter().any(|(zone, hosts)| hosts.iter().any(|it| has_moved(zone, it))) {
+                self.find_pods(cluster);
+            }
+        }
+    }
+
+    fn find_pods(&mut self, cluster: &ClusterView) {
         self.pods.clear();
         let zones = || cluster.host_ids().map(|it| cluster.hosts.zone(it));
         if zones().map(outermost_zone).all_equal() && !zones().all_equal() {
@@ -115,6 +136,7 @@ impl RoundRobin {
         holders: &[HostId],
     ) -> Option<HostId> {
         self.add_new_hosts(cluster);
+        self.follow_moves(now, cluster);
         let fits = |host: HostId| {
             cluster.is_alive(host)
                 && (holders.is_empty()

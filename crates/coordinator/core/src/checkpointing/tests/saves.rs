@@ -503,6 +503,19 @@ fn in_a_single_site_the_second_copy_stays_in_its_pod() {
 }
 
 #[test]
+fn the_second_copy_leaves_its_pod_once_hosts_have_come_back_in_another_site() {
+    let mut rig = Rig::new(8, 2);
+    rig.zones = (0..16).map(|host| ["west/a", "west/b"][host / 8]).collect();
+    rig.run_to(15);
+    rig.wait(1);
+    rig.zones[8..].fill("east/a");
+    rig.run_to(25);
+    let shards = &rig.catalog.get(Step(20)).unwrap().shards;
+    let sites = |holders: &[HostId]| [0, 1].map(|it| rig.zones[holders[it].index()]);
+    assert!(!shards.is_empty() && shards.iter().map(|it| sites(&it.holders)).all(|[a, b]| a != b));
+}
+
+#[test]
 fn checkpoints_wait_for_the_other_machine_only_until_it_is_gone() {
     for mut rig in [Rig::new(2, 2), on_machines(2, 2, &[0, 0, 1, 1])] {
         rig.run_to(15);
