@@ -104,6 +104,20 @@ Real PyTorch on CPUs with passes that sleep, in a development build. Each figure
 | 30 s with steps of 20 s | A lost machine; a hang in `on_step` | 0.6 s; 25.7 s | |
 | | The main group hangs after `run.step()` | **40.8 s** | [A repeat takes two passes.](waiting-for-a-silent-worker.md#a-main-group-that-hangs-after-its-step) |
 
+## The link that kept 82%
+
+That run's logs are gone, so its cause is not proved. In a third run on saturated cores, steps took 1.48 s, and 1.9 s with the slow link: 78%. The swap came after 13 such steps, of which the leader had counted five, and the run then kept 101%.
+So 82% is what a swap near the run's end would give, and the leader's count of seven steps does not rule that out.
+With modelled times, noise does delay the finding. Among eight groups with a link at half speed, these of 60 runs had not named it after 15 and after 50 steps:
+
+| Mean of the exponential noise on an exchange of 0.39 s, and half of that on a timed message | 15 steps | 50 steps |
+|---|--:|--:|
+| 0.02 s | 0 | 0 |
+| 0.1 s | 11 | 10 |
+| 0.2 s | 30 | 21 |
+
+A series that names nobody makes the slower exchange the usual one, so no debt starts another. That is not fixed.
+
 ## What stands in the way
 
 - A verdict takes five steps however long they are, so a very slow loader costs far more than twice the price. Fewer steps would not tell it from a few long batches.
