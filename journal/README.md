@@ -229,6 +229,7 @@ To see where a step's time goes, read [the fourth table](the-fourth-table.md). T
 | [The third promise check](the-third-promise-check.md) | The fixes to hangs and dead networks hold, two open bugs still show, and a halt came ten minutes late. |
 | [The fourth promise check](the-fourth-promise-check.md) | Stops and restores hold, and every promise has now been exercised. It found three bugs, of which one is open. |
 | [The fifth promise check](the-fifth-promise-check.md) | The last fixes hold. It found one missing pin, and four mistakes of the checker. |
+| [The sixth promise check](the-sixth-promise-check.md) | The replay, swaps, zones and pre-emptions hold. A failing disk can cost a step's work, and the checkers had four mistakes. |
 | [The cases again](the-cases-again.md) | The cases that first showed this round's bugs, run as a whole after the last fixes. None showed a regression. |
 | [Separate machines](separate-machines.md) | What real networks and power cuts showed, and where a step goes on 211 machines. |
 | [Tests that fit a laptop](tests-that-fit.md) | Half the build, and what crowding them found. |
