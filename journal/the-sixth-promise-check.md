@@ -45,7 +45,7 @@ In a doctored record, D85 failed for a step that no status named or whose neighb
 
 - A status in which the run holds itself is no reading of the operator's hold. It breaks D43 unless a SIGTERM has come since the run last settled. The two kept records then held.
   With the signals taken out of one, it breaks D43, and with the hold relabelled as an operator's, D42 and D43.
-- The simulator allows a trial on a spare if a lone group's step makes up a batch that fails. The seed is now a test.
+- The simulator allows a trial on a spare if a lone group's step makes up a batch that fails. Both seeds then passed. This has no test: by 3798010e the first seed takes ddc3bae7's course again, and no longer meets the case.
 
 ## GUARANTEES.md
 

@@ -180,9 +180,3 @@ fn a_host_that_hangs_in_an_evaluation_is_replaced_however_short_the_steps_are() 
 fn a_lone_groups_outlier_does_not_wait_for_a_host_that_ignores_its_abort() {
     assert_eq!(campaign([7_700_414, 7_701_634].into_iter(), 2).failures, []);
 }
-
-/// The batch belongs to an absent group, and the lone group's own batch is sound.
-#[test]
-fn a_lone_group_tries_a_bad_batch_that_it_makes_up_on_a_spare() {
-    assert_eq!(campaign(7_001_000_001_969..7_001_000_001_970, 1).failures, []);
-}
