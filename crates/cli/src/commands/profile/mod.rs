@@ -123,7 +123,9 @@ fn uses(uses: &[TimeUse], unit: fn(f64) -> String) -> Vec<String> {
     let all: f64 = uses.iter().map(|it| it.mean_s).sum();
     let rows = uses.chunk_by(|a, b| a.kind == b.kind).map(|uses| {
         let total: f64 = uses.iter().map(|it| it.mean_s).sum();
-        let shown = uses.iter().filter(|it| unit(it.mean_s) != unit(0.0));
+        // A row says what it stands for, however short that was.
+        let longest = uses.iter().max_by(|a, b| a.mean_s.total_cmp(&b.mean_s));
+        let shown = uses.iter().filter(|&it| Some(it) == longest || unit(it.mean_s) != unit(0.0));
         let parts = Vec::from_iter(shown.map(|it| format!("{} {}", it.what, unit(it.mean_s))));
         [
             uses[0].kind.clone(),
@@ -163,6 +165,20 @@ mod tests {
     use serde_json::{from_value, json};
 
     use super::*;
+
+    #[test]
+    fn a_row_names_its_longest_part_even_if_that_rounds_to_nothing() {
+        let times = json!([
+            {"kind": "sending", "what": "the state from other groups", "mean_s": 0.0},
+            {"kind": "waiting", "what": "other workers", "mean_s": 0.003},
+            {"kind": "waiting", "what": "a slot", "mean_s": 0.001},
+        ]);
+        insta::assert_snapshot!(uses(&from_value::<Vec<_>>(times).unwrap(), seconds).join("\n"), @r"
+        THE MEAN WORKER  TIME  SHARE   ON WHAT
+        sending          0.00  0.0%    the state from other groups 0.00
+        waiting          0.00  100.0%  other workers 0.00
+        ");
+    }
 
     #[test]
     fn a_profile_shows_the_tail_the_shares_and_who_was_last() {
