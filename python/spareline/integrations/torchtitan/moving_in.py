@@ -19,6 +19,7 @@ from torch_checkpointing.metadata_serialization import (
     TorchDistributedMetadataFormat,
 )
 from torch_checkpointing.storage.filesystem import LocalFileSystemStorageConfig
+from torch_checkpointing.storage.torch_serialization import load_torch_serialized_from_storage
 from torchtitan.components.checkpointer import CheckpointManager
 from torchtitan.tools import filesystem
 from torchtitan.training_engine import TrainingEngine
@@ -28,6 +29,7 @@ from spareline.integrations.hooks import replaced
 from spareline.integrations.torchtitan.export import owner_of
 
 _LOADER = "dataloader"
+_STORAGE = LocalFileSystemStorageConfig(use_direct_io=False)
 _BESIDE_THE_MODEL = ("optimizer.", "lr_scheduler.", "dataloader.", "train_state.", "ema.")
 _MUST_FIT = (
     "it must be whole, and have the recipe's model and optimizer; its data loaders also need as "
@@ -78,7 +80,7 @@ def read_loader_states(checkpointer: Any, folder: str, states: dict[str, Any]) -
     # `torch_checkpointing` has a file for each rank of the whole job.
     saved: dict[str, Any] = {}
     for file in sorted(Path(folder).glob(f"{_LOADER}_*.pt")):
-        saved |= torch.load(file, weights_only=False)
+        saved |= load_torch_serialized_from_storage(file, _STORAGE.create_storage())
     for name in sorted(states.keys() - saved.keys()):
         raise refusal(f"{folder} has no state `{name}` of a data loader", _MUST_FIT)
     states.update({name: saved[name] for name in states})
@@ -129,7 +131,7 @@ def _names_in_dcp(folder: str) -> set[str]:
 
 
 def _names_in_torch_checkpointing(folder: str) -> set[str]:
-    storage = LocalFileSystemStorageConfig(use_direct_io=False).create_storage()
+    storage = _STORAGE.create_storage()
     items = TorchDistributedMetadataFormat.maybe_load(Path(folder), storage).metadata
     return {".".join(map(str, path)) for path in items["model"].nested_path_to_metadata}
 
