@@ -20,16 +20,23 @@ impl Driver {
             if let Some(leader) = instance.coordinator.leader() {
                 self.recorder.note_store(leader.checkpoint_manager().store_trouble());
             }
-            let hold = match self.carry_out(effects).await {
-                Ok(last) => last.and_then(|step| self.hold_after(step)),
+            let last = match self.carry_out(effects).await {
+                Ok(last) => last.or(self.inherited_last_step()),
                 Err(error) => return self.stop_instance(&error),
             };
+            let hold = last.and_then(|step| self.hold_after(step));
             next = hold.or_else(|| self.links.take_cut().map(Event::LinkClosed));
         }
     }
 
     fn is_time_up(&self) -> bool {
         self.hooks.switches().time_up_t.is_some_and(|t| unix_seconds() > t)
+    }
+
+    fn inherited_last_step(&mut self) -> Option<Step> {
+        let coordinator = &self.instance.as_ref().ok()?.coordinator;
+        let has_hold = coordinator.run_state().is_some_and(|it| it.hold().is_some());
+        self.last_step.observe(coordinator.leader().is_some(), has_hold)
     }
 
     /// The command that ends a drill's run.
@@ -78,6 +85,9 @@ impl Driver {
                         has_committed = true;
                         // The time may have run out during a write among these very effects.
                         last = self.is_time_up().then_some(step);
+                        if last.is_some() {
+                            self.last_step.note_late_commit(log_id, step);
+                        }
                     }
                     self.log_clock.note_entry(log_id, unix_ms);
                     self.recorder.record(run_state, log_id, unix_ms, &change);

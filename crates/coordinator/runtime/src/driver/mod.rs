@@ -7,6 +7,7 @@ mod admin_handler;
 mod departure;
 mod effects;
 mod known_ending;
+mod last_step;
 mod log_clock;
 mod requests;
 mod run_record;
@@ -31,8 +32,8 @@ use tokio::{
 };
 
 use self::{
-    admin_handler::AdminHandler, departure::Departure, log_clock::LogClock, snapshots::Snapshots,
-    startup::Startup,
+    admin_handler::AdminHandler, departure::Departure, last_step::LastStep, log_clock::LogClock,
+    snapshots::Snapshots, startup::Startup,
 };
 use crate::{
     admin::end_news::EndNews,
@@ -73,6 +74,7 @@ pub struct Driver {
     instance: Result<Instance, DiskFailure>,
     recorder: Recorder,
     log_clock: LogClock,
+    last_step: LastStep,
     admin_handler: AdminHandler,
     pub end_news: EndNews,
     startup: Startup,
@@ -142,6 +144,7 @@ impl Driver {
             instance: Err(DiskFailure { why: String::new(), retry_at: Instant::now() }),
             recorder: Recorder::new(history),
             log_clock: LogClock::new(0),
+            last_step: LastStep::new(0),
             admin_handler: AdminHandler::default(),
             end_news: EndNews::default(),
             startup: Startup::default(),
@@ -481,6 +484,7 @@ impl Driver {
         let totals = self.peers.run.get().map(|&run| SavedTotals::read(&self.dir, run));
         self.recorder.begin(image.state.commit, totals.unwrap_or_default());
         self.log_clock = LogClock::new(image.state.commit);
+        self.last_step = LastStep::new(image.state.commit);
         // Hosts send `LastSeen` only when they connect, and the new instance needs it. So their
         // connections are closed.
         self.links = OpenLinks::default();
