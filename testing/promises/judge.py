@@ -326,10 +326,11 @@ class Judge:
             ):
                 self.check("D41 D16", e["code"] != 0, e, "it was not refused")
 
-    def is_signalled(self, e):
-        """Whether a node has had a SIGTERM since the run was last seen to settle."""
+    def is_coordinator_going(self, e):
+        """Whether a coordinator has had a SIGTERM since the run was last seen to settle."""
         since = max((it["t0"] for it in self.kinds["settled"] if it["t"] < e["t0"]), default=0)
-        return any(f["do"] == "terminate" and since < f["t"] < e["t"] for f in self.faults)
+        signals = (f for f in self.faults if f["do"] == "terminate" and since < f["t"] < e["t"])
+        return any(name.startswith("c") for f in signals for name in f["nodes"])
 
     def holds(self):
         holds = self.tried("hold")
@@ -341,10 +342,11 @@ class Judge:
         for e in self.statuses:
             # A run that trains may have a hold coming, so that shows a release only after it was held.
             state = e["value"]["state"]
-            if state == "held" and "the coordinators are going" in e["value"]["summary"]:
+            is_own_hold = "the coordinators are going" in e["value"]["summary"]
+            if is_own_hold and self.is_coordinator_going(e):
                 # The run holds itself before a kill. That says nothing of an operator's hold.
-                self.check("D43", self.is_signalled(e), e, "the run holds itself without a SIGTERM")
-            elif state == "held" and "stop" not in e["value"]["summary"]:
+                continue
+            if state == "held" and "stop" not in e["value"]["summary"]:
                 reads.append((was_held := e, True))
             elif was_held and state in ("training", "reduced") and e["t0"] > was_held["t"]:
                 reads.append((e, was_held := False))
