@@ -241,6 +241,7 @@ To see where a step's time goes, read [the fourth table](the-fourth-table.md). T
 | [The campaigns after the second fixes](the-campaigns-after-the-second-fixes.md) | Four bugs, mostly with long steps, and a limit that leaves out the sync of a sum. |
 | [What the fixes cost](what-the-fixes-cost.md) | Goodput under faults and the time of a step, before and after. |
 | [Steps and recoveries, timed again](steps-and-recoveries-timed-again.md) | Five shapes, kills, pauses, a replay and a restart, against 8de7e19a. |
+| [The last changes, timed](the-last-changes-timed.md) | Four shapes, a launch, a restart, a replay and a storm of kills, against ddc3bae7. |
 | [Checking the security page](checking-the-security-page.md) | Roles, clocks, checksums and admitted weaknesses, tried on running nodes. |
 | [The fixes on a real GPU](the-fixes-on-a-real-gpu.md) | Which cases, audits and tests have run there, and at which commit. |
 | [Fresh seeds after the fixes](seeds-after-the-fixes.md) | Each campaign of the simulator, and the cause of each failure. |

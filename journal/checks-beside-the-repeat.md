@@ -6,7 +6,7 @@
 A power cut added three: the comparison with the log, a pass that led the main group to the code after the last step, and the new step.
 
 **A power cut now adds two. A path of three passes was built, and [taken back](#why-it-was-taken-back), so that path still has five.** Nothing was timed on many machines.
-The columns after 7acff176 and the figure of 5.3 steps below include the design that was taken back. What remains has not been timed again.
+The columns after 7acff176 and the figure of 5.3 steps below include the design that was taken back. What remains [takes 6.1 steps, and shortens no launch](the-last-changes-timed.md#recoveries).
 
 ## What each change gains
 

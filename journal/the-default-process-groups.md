@@ -40,6 +40,23 @@ Native groups are the default where a step gains and a group's absence is cheap.
 `min_groups` belongs in that list, but it can be changed while a run lasts, and the old and new processes of a group would then choose differently. The manual names that case instead.
 The gain is a fifth of a point, and rests on assumptions. Native groups have still not run on a real GPU.
 
+## At 48 groups
+
+    python benchmarks/process_groups.py --groups 48 --runs 1 --steps 8 --limit-s 200
+
+A release build of 9f30dbf0 had an otherwise idle VM with 32 AMD EPYC cores for its 96 ranks. The modes took turns, and native groups went first in the second round. This benchmark does not check the weights.
+
+| Three runs | Proxy | Native |
+|---|---|---|
+| Until all groups train, in s | 51, 43, 50 | 61, 56, 54 |
+| Step, in ms | 245, 236, 254 | 247, 233, 250 |
+| Longest gap between commits, in s | 0.45, 0.44, 0.46 | 0.53, 0.45, 0.48 |
+| Until all groups commit again, in s | 3.7, 3.5, 4.1 | 6.8, 5.6, 6.0 |
+| Batches lost | 13, 12, 14 | 23, 20, 21 |
+
+**This supports proxies as the default on CPUs.** The step is the same, and a kill costs native groups 1.6 times as many batches.
+It also supports one premise of the default on GPUs: the 47 other groups wait about as briefly in both modes. It says nothing about a GPU's gain, which remains a projection.
+
 ## One kind for a job
 
 The last condition let a worker that was started by hand choose proxies beside a launcher's native groups, and the two kinds cannot form a group.
