@@ -326,11 +326,12 @@ class Judge:
             ):
                 self.check("D41 D16", e["code"] != 0, e, "it was not refused")
 
-    def is_coordinator_going(self, e):
-        """Whether a coordinator has had a SIGTERM since the run was last seen to settle."""
+    def may_hold_itself(self, e):
+        """Whether a coordinator, or as many workers as there are groups, has just had SIGTERM."""
         since = max((it["t0"] for it in self.kinds["settled"] if it["t"] < e["t0"]), default=0)
         signals = (f for f in self.faults if f["do"] == "terminate" and since < f["t"] < e["t"])
-        return any(name.startswith("c") for f in signals for name in f["nodes"])
+        names = {name for f in signals for name in f["nodes"]}
+        return any(it.startswith("c") for it in names) or len(names) >= e["value"]["groups"]
 
     def holds(self):
         holds = self.tried("hold")
@@ -343,7 +344,7 @@ class Judge:
             # A run that trains may have a hold coming, so that shows a release only after it was held.
             state = e["value"]["state"]
             is_own_hold = "the coordinators are going" in e["value"]["summary"]
-            if is_own_hold and self.is_coordinator_going(e):
+            if is_own_hold and self.may_hold_itself(e):
                 # The run holds itself before a kill. That says nothing of an operator's hold.
                 continue
             if state == "held" and "stop" not in e["value"]["summary"]:
