@@ -45,7 +45,7 @@ An entry describes the code and the figures as they were when it was written. [B
 19. [A deterministic simulator runs the real coordinators and workers](simulation.md), and a seed replays any failure.
 20. [The checker of a run shares no code with Spareline](independent-checker.md), so it cannot repeat Spareline's mistakes.
 
-To see where a step's time goes, read [the fourth table](the-fourth-table.md). To see what a large run would gain, read [an honest projection](an-honest-projection.md).
+To see where a step's time goes, read [the last table](the-last-table.md). To see what a large run would gain, read [an honest projection](an-honest-projection.md).
 
 ## All entries
 
@@ -56,6 +56,7 @@ To see where a step's time goes, read [the fourth table](the-fourth-table.md). T
 | [The second table](the-second-table.md) | The same after the first speed work, and between two sites. |
 | [The third table](the-third-table.md) | The same with sparse stages and one warm-up pass, and at 192 groups. |
 | [The fourth table](the-fourth-table.md) | The same beside the commit before it, and at 480 groups. |
+| [The last table](the-last-table.md) | 48 and 480 groups through a kill, a slow machine, the loss of a quarter and a power cut. |
 | [Times in every vote](times-in-every-vote.md) | How the leader learns which machine delayed a commit, and in which phase. |
 | [Checksums by the bucket](checksums-by-the-bucket.md) | The check for edited gradients leaves the micro-batches. |
 | [Whichever disk is faster](whichever-disk-is-faster.md) | A commit takes the first copy of the gradient log. |
