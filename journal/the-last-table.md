@@ -3,7 +3,7 @@
 **480 groups keep 87 to 89% of a plain loop that scales, and their replay no longer breaks. What breaks now is the connect.** After the loss of a quarter, it held the run for 29 s.
 At 48 groups an ordinary step keeps 91 to 96% with one rank, and 86% with four. It is not measurably faster than under ddc3bae7.
 
-The runs of 48 groups are of commit 58874fdd, but for the first, which was 12 minutes older. Those of 480 are of cbf7e702.
+The runs of 48 groups are of commit 58874fdd, but for the first, which is of 9f30dbf0. Those of 480 are of cbf7e702.
 The former still had [a shorter warm-up that we took back](checks-beside-the-repeat.md), so their starts may be up to two passes too quick.
 
 ## The questions
@@ -88,11 +88,11 @@ The limit of a start is the median import and one step. Imports took over twice 
 | Power cut, 48 × 4 | 7.1 s | 54.9 s | 121 MB | 0.10 s | the same, and the replay |
 | Power cut, 480 × 1 | 6.5 s | 15.7 s | 33 MB | 0.05 s | the slowest machine, and the connect |
 
-- **Launches did not change.** At 48 × 1 they took 30, 21, 21 and 20 s, against 31, 22 and 20 under ddc3bae7, and 16 to 23 for the plain loop. At 480 they took 35, 47 and 33 s, and the plain loop 21.
+- **Launches did not change.** At 48 × 1 they took 30, 21, 21 and 20 s, against 31, 22 and 20 under ddc3bae7, and 16 to 23 for the plain loop. At 48 × 4 they took 27 and 25 s, and the plain loop 27. At 480 they took 35, 47 and 33 s, and the plain loop 21. The slowest of those began without 35 groups, which were there after 52 s.
 - **A slow machine.** At 480 one became 60% slower, and steps took 2.6 s. The leader swapped it after ten steps, when it had cost 7.0 s against a price of 6.4. The swap's step took 7.0 s, and the next 2.0.
   At 48 × 4 one that was 30% slower hid among machines that were often slower still. It had cost only 1.5 s when its group sat out, 17 delayed steps later. The leader swapped two other machines before that.
 - **With short steps** the leader swapped three machines in each run, and evicted none for a short delay. With those swaps a full batch took 340 and 387 ms, against 635 and 513 for the flat plain loop.
-- **No power cut lost a step.** At 48 × 1 the replay of 19 steps took 4.6 s with the pass that is compared with the log, so at most 0.16 s a step. The simulator had promised 0.07.
+- **No power cut lost a step.** At 48 × 1 the replay of 19 steps took 4.6 s with the pass that is compared with the log, so at most 0.16 s a step. The simulator had promised 0.07. The cut at 48 × 4 had 10 steps to replay.
 - **[The replay along trees](a-replay-along-trees.md) holds at 480.** Seven steps took about a second, where the fourth table had 23 s for nine. Another cut struck just after a run's last step. Its 14 steps were replayed and saved in 1.7 s.
 
 ### What breaks: every worker meets at the first one
@@ -109,6 +109,12 @@ The fourth table's three evictions may have had this cause too, and not the repl
 ## The weights
 
 In each of the 25 runs, every worker's sample matched one process of plain PyTorch within 5e-6 after every step. One lost batch would have shown as 1e-4 or more.
+
+## The planner
+
+We gave the planner `crates/plan/tests/projection/many_machines.toml`, without its five keys for an earlier version, with links of 1.08 Gbit/s and with each shape's sizes and plain step.
+It projects 95.6% for 48 × 1, 96.0% for 48 × 4 and 96.1% for 480 × 1. The first is at the top of what we measured, and **the others are 7 to 10 points too hopeful**. Even the low end of their ranges, 90%, is too high.
+It charges a hop a round trip, where here each hop waits for the slowest machine. We have not changed the model, since we cannot tell how much of that a cluster of GPUs has.
 
 ## What stands in the way
 

@@ -62,3 +62,9 @@ Since ddc3bae7 only its lines on silence have changed. They promise more, and th
 - No real run had over five groups. So the replay's trees were shallow, and the narrower search for copies in a large run was not reached. Nothing here aimed at the wait for a domain.
 - `check.py` and the simulator's random seeds have no zones, and those seeds have no slow first packets.
 - Nothing ran on a GPU or its model, on a bucket, or under torchtitan or Megatron.
+
+## The two excuses, read again
+
+A second reader found both new excuses too wide. The simulator's now needs one of the lone group's own hosts, and a third reader found that sound.
+The judge's now needs a SIGTERM for a coordinator, or for as many workers as there are groups. **That is still wider than the manual**, which promises the hold only before a majority of the coordinators or a rank's last copy goes.
+It would miss a needless hold after one coordinator's signal. It can also object to a rightful hold while a group is out.
