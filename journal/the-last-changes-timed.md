@@ -2,8 +2,8 @@
 
 2027-01-10
 
-Release builds ran in turns with ddc3bae7, three times each, on VMs with 32 AMD EPYC cores, with PyTorch 2.16 over Gloo. Four cases ran side by side, on separate cores and one disk.
-Every run with a figure ended with the weights of plain PyTorch. Each cell has the runs in their order, and a dash is a run that our time limit stopped. Later commits were not timed.
+Release builds ran in turns with ddc3bae7, three times each, on VMs with 32 AMD EPYC cores, with PyTorch 2.16 over Gloo. Up to four cases ran side by side, on separate cores and one disk.
+Every run with a figure ended with the weights of plain PyTorch. Each cell has the runs in their order, and a dash is a run that our time limit stopped. Commits after 51afbfe2 were not timed.
 
 **A restart with long steps gains a step. A launch has gained nothing and may be 2 s slower, and a storm of kills may keep 2 points less. No step differs by more than its spread.**
 
@@ -28,6 +28,27 @@ Each shape had eight cores, and `hsdp2` had 8 steps. The VM's processors waited 
 | Spareline with zones | 3,185; 3,059; 3,451 | 3,520; 3,177; 3,363 |
 
 That shape computes for 1 s, and its uplinks need under 0.2 s. So something else set the pace, perhaps the processes that delay the frames. It neither confirms nor refutes [the fewer hops](hops-after-the-last-pass.md).
+
+## The final defaults
+
+    python benchmarks/capped_links/steps.py --noisy --turns 1 --steps 12 --shapes short
+
+Three shapes ran side by side, on eight cores each. The plain loop had each shape's stored bucket size, without a new sweep.
+
+| Mean step in ms: plain, Spareline | ddc3bae7 | 51afbfe2 |
+|---|---|---|
+| `short` | 136.6, 261.5; 208.7, 184.3; 141.8, 162.9 | 135.1, 159.8; 135.3, 157.2; 139.3, 164.3 |
+| Added | 125, -24, 21 | 25, 22, 25 |
+| `link-bound` | 1,020.5, 1,141.8; 1,044.6, 1,126.6; 1,038.6, 1,132.0 | 1,011.8, 1,175.0; 1,014.7, 1,117.4; 1,036.6, 1,137.4 |
+| Ratio | 1.119, 1.078, 1.090 | 1.161, 1.101, 1.097 |
+| `slow-disk` | 2,655.9, –; 2,440.6, –; 2,395.7, – | 2,343.0, –; 2,288.5, 2,355.6; 2,429.4, – |
+| Ratio | –, –, – | –, 1.029, – |
+| The processors' wait for other VMs, in s | 40.7, 36.7, 0.4 | 31.6, 1.2, 0.3 |
+
+Other VMs disturbed the first two rounds of ddc3bae7 and the first of 51afbfe2, so only the last pair compares the commits. It shows no gain.
+`short` still misses its 6 ms, and `link-bound` its 1.03. `link-bound` was slower in each pair, but the ranges overlap.
+
+The one run of `slow-disk` had passed its check when the limit stopped its cleanup. Only the fastest round could end in time, so it does not show that the target of 1.03 is met.
 
 ## Recoveries
 
@@ -65,6 +86,7 @@ The restart's target is 4 steps. The launch is slower in both of its runs, but n
 
 ## What failed
 
-- **`link-bound` and `short` have no figure**, for either commit. They came last in each round, and we had left them too little time: 48 s for both systems of `short`, whose plain step took 133 to 139 ms.
+- **`slow-disk` has one figure in six runs.** Our limit of 135 s for both systems was too short, even on a quiet VM.
+- **`link-bound` and `short` have no figure for 6bf7060e.** They came last in each round, and we had left them too little time: 48 s for both systems of `short`, whose plain step took 133 to 139 ms.
 - **`host_time.py --steps 16` ran, but our filter dropped Spareline's lines.** Plain PyTorch's two ranks took 68 to 117 ms between two passes. So [the idle time](what-a-gpu-still-waits-for.md) is still that of a busy machine.
 - A replay among many groups, which [the trees](a-replay-along-trees.md) are for, did not run.
