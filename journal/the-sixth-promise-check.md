@@ -68,3 +68,7 @@ Since ddc3bae7 only its lines on silence have changed. They promise more, and th
 A second reader found both new excuses too wide. The simulator's now needs one of the lone group's own hosts, and a third reader found that sound.
 The judge's now needs a SIGTERM for a coordinator, or for as many workers as there are groups. **That is still wider than the manual**, which promises the hold only before a majority of the coordinators or a rank's last copy goes.
 It would miss a needless hold after one coordinator's signal. It can also object to a rightful hold while a group is out.
+
+## After the last fix
+
+At 51afbfe2, 6,000 more seeds from 7001000014000 passed. Of eight runs of `check.py`, seven held, and one met the known pause of three coordinators (promises-10). The zones' load test was not repeated.
